@@ -57,10 +57,6 @@ paths:
           in: query
           description: Needs operator, and excludes the other filters.
           schema: {$ref: "#/components/schemas/Label"}
-        - name: near
-          in: query
-          description: Needs reference. Asks only the home partition of the plan with this id, which has a part of every route that links that plan.
-          schema: {type: string}
       responses:
         "200": {$ref: "#/components/responses/Listing"}
         default: {$ref: "#/components/responses/Error"}
@@ -197,6 +193,26 @@ paths:
         "200":
           description: Take off only if cleared is true.
           content: {application/json: {schema: {$ref: "#/components/schemas/ClearanceAnswer"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/plans/{id}/amend:
+    post:
+      operationId: amendPlan
+      summary: Shifts, releases or diverts exactly this version of a flight. The same request gives the same plan.
+      parameters:
+        - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/Session"
+        - {name: wait_ms, in: query, schema: {type: integer, minimum: 0, default: 10000}}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/AmendRequest"}}}
+      responses:
+        "200":
+          description: Acknowledged and decided.
+          content: {application/json: {schema: {$ref: "#/components/schemas/SubmitAnswer"}}}
+        "202":
+          description: Acknowledged; the verdict follows.
+          content: {application/json: {schema: {$ref: "#/components/schemas/SubmitAnswer"}}}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/plans/{id}/review:
@@ -630,26 +646,26 @@ components:
           type: array
           items: {type: string}
         flight_start:
-          description: The start of the split flight of which this plan is a later part. Not part of the id.
+          description: The start of a flight that release 0.3.0 split. Ignored in requests.
           type: string
           format: date-time
         flight_parts:
-          description: The ids of all parts of this plan's split flight. Not part of the id.
+          description: The parts of a flight that release 0.3.0 split. A new plan with them is refused.
           type: array
           items: {type: string}
         extended_parts:
-          description: Present in answers if the plan is also stored with these parts of its flight, which may not name it. Ignored in requests.
+          description: The parts of its flight with which release 0.3.0 also stored the plan. Ignored in requests.
           type: array
           items: {type: string}
         total_shift_ns:
-          description: The sum of the shifts by "amend" that this part has had. The default is that of its target. Not part of the id.
+          description: The sum of the shifts that release 0.3.0 gave this part. Ignored in requests.
           type: integer
           format: int64
         silent:
           description: Present in answers if the plan states 0 dB and amends a silent flight, and so adds no noise. Ignored in requests.
           type: boolean
         exit_freeze_windows:
-          description: Present in answers if the exit also passes the freezes with these windows, as parts of one closure. Ignored in requests.
+          description: In a plan of release 0.3.0, the exit also passes the freezes with these windows. Ignored in requests.
           type: array
           items:
             type: object
@@ -894,6 +910,28 @@ components:
               capacity: {type: integer, format: int64, description: The capacity after caps.}
         applied_set: {$ref: "#/components/schemas/AppliedSet"}
     Current: {type: string, description: "The active amendment of this plan, or of the inactive target that excluded it. It is `redacted` if the token may not read it, and in a submission if an outage hides it."}
+    AmendRequest:
+      description: Has exactly one of shift_seconds, release_after, reservations and coordinates.
+      type: object
+      additionalProperties: false
+      required: [as_of]
+      properties:
+        as_of: {$ref: "#/components/schemas/Time", description: When the change was decided. It is the same in every resend.}
+        shift_seconds: {type: integer}
+        release_after: {$ref: "#/components/schemas/Time"}
+        reservations: {type: array, items: {$ref: "#/components/schemas/Reservation"}}
+        starts_in_air: {type: boolean, default: false, description: "The aircraft follows its present route until the new one begins, which has no take-off."}
+        exit: {$ref: "#/components/schemas/Exit"}
+        reference: {$ref: "#/components/schemas/Label"}
+        coordinates: {description: "As in FlightRequest, with the following fields."}
+        start: {$ref: "#/components/schemas/Time"}
+        end: {$ref: "#/components/schemas/Time"}
+        altitude_m: {type: number}
+        speed_mps: {type: number}
+        ground_elevation_m: {type: number}
+        horizontal_margin_m: {type: number}
+        vertical_margin_m: {type: number}
+        time_margin_s: {type: number}
     FlightRequest:
       type: object
       required: [plan]

@@ -1,5 +1,8 @@
 package com.nightjar.skyway.cli.user;
 
+import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.Amendment;
+import com.nightjar.skyway.model.AmendRequest;
 import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.cli.ConnectionOptions;
 import com.nightjar.skyway.cli.UsageException;
@@ -62,7 +65,10 @@ public final class AmendCommand implements Callable<Integer> {
   @ArgGroup(multiplicity = "1")
   private Change change = new Change();
 
-  @Option(
+  @Option(names = "--starts-in-air", description = "With --route: keep the present route until the new one begins.")
+ private boolean startsInAir;
+
+ @Option(
       names = "--exit-at",
       paramLabel = "LAT,LNG",
       description = "With --route: the drone's position in the freeze that it leaves now.")
@@ -92,179 +98,70 @@ public final class AmendCommand implements Callable<Integer> {
         || (exitPoint != null && change.routeFile == null)) {
       throw new UsageException("an exit needs --exit-at, --exit-altitude-m and --route together");
     }
-    try (SkywayClient client = connection.openClient()) {
+    if (startsInAir && change.routeFile == null) { throw new UsageException("--starts-in-air needs --route"); } try (SkywayClient client = connection.openClient()) {
       if (change.routeFile != null) {
         routePlan = PlanFileReader.readOnePlan(change.routeFile, client.getAirspace());
       }
       UndecidedRunFile runFile =
           new UndecidedRunFile(connection.getSessionFile(), formatOptions(client));
-      int exitCode = amendFlight(client, runFile);
-      if (exitCode != Output.EXIT_UNDECIDED) {
-        runFile.deleteRun();
-      }
-      return exitCode;
-    }
-  }
 
-  private int amendFlight(SkywayClient client, UndecidedRunFile runFile) throws IOException {
-    List<PlanAnswer> plans = selector.readPlans(client, connection);
-    Instant now = client.readServiceTime();
-    if (runFile.findRun(now) instanceof UndecidedRunFile.Run run
-        && plans.stream().anyMatch(plan -> plan.id().equals(run.flightId()))
-        && run.partIds().stream()
-            .anyMatch(id -> findSavedAmendment(client, client.readPlan(id), run.time()) != null)) {
-      PlanAnswer flight = client.readPlan(run.flightId());
-      Plan saved = findSavedAmendment(client, flight, run.time());
-      if (saved != null || flight.replacedBy() == null) {
+      Instant now = client.readServiceTime();
+      if (runFile.findRun(now) instanceof UndecidedRunFile.Run run) {
         output.printWarning("completing the run at " + run.time());
-        return submitRun(client, runFile, run, listSteps(client, flight, saved, run.time(), now));
+        return resendRequest(client, runFile, run);
       }
-    }
-    if (findRepeatableTarget(plans) instanceof PlanAnswer target
-        && findSavedAmendment(client, target, now) instanceof Plan saved) {
-      return amendParts(client, runFile, target, saved, now);
-    }
-    return amendParts(client, runFile, PlanSelector.selectActiveFlight(plans), null, now);
-  }
-
-  private int amendParts(
-      SkywayClient client,
-      UndecidedRunFile runFile,
-      PlanAnswer flight,
-      @Nullable Plan saved,
-      Instant now) {
-    List<PartAmendments.Step> steps = listSteps(client, flight, saved, now, now);
-    List<PlanId> partIds = steps.stream().map(step -> step.part().id()).toList();
-    return submitRun(client, runFile, new UndecidedRunFile.Run(flight.id(), now, partIds), steps);
-  }
-
-  /**
-   * @param saved the amendment of {@code flight} by an earlier run, which may have been interrupted
-   * @param runTime the time to which the options are relative
-   */
-  private List<PartAmendments.Step> listSteps(
-      SkywayClient client, PlanAnswer flight, @Nullable Plan saved, Instant runTime, Instant now) {
-    Plan plan = Objects.requireNonNull(flight.plan());
-    if (saved != null
-        && (routePlan != null
-            || (!saved.reservations().isEmpty()
-                && !Objects.equals(flight.current(), flight.replacedBy())))) {
-      return List.of(
-          new PartAmendments.Step(
-              flight, resolveRecordedShift(client, flight, saved, now), 0, true));
-    }
-    if (change.shiftSeconds != null) {
-      Duration shift = Duration.ofSeconds(change.shiftSeconds);
-      return saved == null
-          ? prepareChange(client, flight.id(), plan, now, now)
-              .listShiftSteps(shift, /* isNamedShifted= */ false)
-          : prepareChange(client, Objects.requireNonNull(flight.replacedBy()), saved, now, now)
-              .listRepeatedShiftSteps(shift);
-    }
-    if (change.releaseTime != null) {
-      Instant end = change.releaseTime.resolveTime(runTime);
-      return prepareChange(client, flight.id(), plan, end, now)
-          .listReleaseSteps(flight, end, saved);
-    }
-    Plan amendment = createAmendment(flight, client, runTime);
-    if (!PartAmendments.holdsAirspace(plan, now)) {
-      long totalNanos = prepareChange(client, flight.id(), plan, now, now).readFlightShiftNanos();
-      if (totalNanos != 0 || plan.options().annotations().totalShiftNanos() != null) {
-        amendment = Amendments.annotateTotalShift(amendment, totalNanos);
+      List<PlanAnswer> plans = selector.readPlans(client, connection);
+      if (findRepeatableTarget(plans) instanceof PlanAnswer target
+          && findSavedRequest(client, target, plans.size() == 1 ? null : now) instanceof AmendRequest saved) {
+        return submitRequest(client, target, saved);
       }
-    } else if (movesFutureWindow(plan, amendment, now)) {
-      amendment = annotateMovedPart(client, flight.id(), plan, amendment);
+      return sendNewRequest(client, runFile, PlanSelector.selectActiveFlight(plans), client.readServiceTime());
     }
-    return List.of(new PartAmendments.Step(flight, amendment, 0, false));
   }
 
-  /** Without its total, a moved part looks like the start of another client's shift. */
-  private static Plan annotateMovedPart(SkywayClient client, PlanId id, Plan plan, Plan amendment) {
+  private int sendNewRequest(SkywayClient client, UndecidedRunFile runFile, PlanAnswer flight, Instant now) throws IOException {
+    AmendRequest request = createRequest(flight, now, now, client.getAirspace());
     try {
-      Map<PlanId, Plan> versions = new SavedFlights(client).readVersions(id, plan);
-      return versions.values().stream().anyMatch(SavedFlights::hasLinks)
-          ? Amendments.annotateTotalShift(
-              amendment, new PartReader.Part(id, versions, 0).getTotalShiftNanos(id))
-          : amendment;
+      runFile.writeRun(new UndecidedRunFile.Run(flight.id(), now));
+    } catch (IOException error) {
+      output.printWarning("this run is not recorded (%s), so repeat it only with the id %s".formatted(error, flight.id()));
+    }
+    try {
+      return finishRun(runFile, submitRequest(client, flight, request));
     } catch (RequestException error) {
-      // A flight that was rerouted out of a failed shard must not depend on it.
-      if (error.getCode() != ErrorCode.UNAVAILABLE) {
-        throw error;
-      }
-      return amendment;
+      runFile.deleteRun();
+      throw error;
     }
   }
 
-  private static boolean movesFutureWindow(Plan plan, Plan amendment, Instant now) {
-    return !Amendments.hasStarted(plan, now)
-        && !Amendments.hasStarted(amendment, now)
-        && plan.findFlightWindow() instanceof Window window
-        && amendment.findFlightWindow() instanceof Window newWindow
-        && !window.equals(newWindow)
-        && newWindow.startNanos() - window.startNanos() == newWindow.endNanos() - window.endNanos();
-  }
-
-  /**
-   * Reads the parts of the flight of {@code plan}, for a change of its route from {@code start}.
-   */
-  private FlightChange prepareChange(
-      SkywayClient client, PlanId id, Plan plan, Instant start, Instant now) {
-    SavedFlights flights = new SavedFlights(client);
-    Map<PlanId, Plan> versions = flights.readVersions(id, plan);
-    // A release is permanent, so it changes no plan that may be another flight with the reference.
-    boolean includesUnlinkedParts = change.releaseTime == null;
-    List<PartReader.Part> parts =
-        new PartReader(client, flights, includesUnlinkedParts, Instant.EPOCH.until(start).toNanos())
-            .readParts(versions);
-    if (!includesUnlinkedParts
-        && parts.size() == 1
-        && versions.values().stream().noneMatch(SavedFlights::hasLinks)
-        && flights.mayBeSplit(versions)) {
-      output.printWarning(
-          "this plan has no flight_parts, so only it is changed; if its flight is split, amend the other parts by id");
-    }
-    return new FlightChange(client, parts, now, newReference);
-  }
-
-  /**
-   * Returns the amendment that only adds its total to another client's shift, or else {@code
-   * saved}.
-   */
-  private Plan resolveRecordedShift(
-      SkywayClient client, PlanAnswer flight, Plan saved, Instant now) {
-    Window remainder = Window.createOpenEnded(Instant.EPOCH.until(now).toNanos());
-    return change.shiftSeconds != null
-            && saved.options().annotations().totalShiftNanos() == null
-            && flight.current() instanceof PlanId currentId
-            && SavedFlights.findOwnFlight(currentId, saved.operator(), client::readPlan)
-                instanceof PlanAnswer answer
-            && answer.plan() instanceof Plan current
-            && hashRemainder(
-                    current.withEffects(
-                        current.reservations(), current.constraints(), saved.replaces()),
-                    remainder,
-                    client.getAirspace())
-                .equals(hashRemainder(saved, remainder, client.getAirspace()))
-        ? current
-        : saved;
-  }
-
-  private int submitRun(
-      SkywayClient client,
-      UndecidedRunFile runFile,
-      UndecidedRunFile.Run run,
-      List<PartAmendments.Step> steps) {
-    int exitCode = new PartAmendments(client, output, steps).submitAmendments(run.flightId());
-    if (exitCode == Output.EXIT_UNDECIDED) {
-      try {
-        runFile.writeRun(run);
-      } catch (IOException error) {
-        output.printWarning(
-            "this run is not recorded (%s), so check %s before you repeat it"
-                .formatted(error, run.partIds()));
+  private int resendRequest(SkywayClient client, UndecidedRunFile runFile, UndecidedRunFile.Run run) throws IOException {
+    try {
+      PlanAnswer flight = client.readPlan(run.flightId());
+      return finishRun(runFile, submitRequest(client, flight, createRequest(flight, run.time(), run.time(), client.getAirspace())));
+    } catch (RequestException error) {
+      switch (error.getCode()) {
+        // These refuse this attempt only. The earlier one may be saved.
+        case UNAVAILABLE, OVERLOADED, UNAUTHENTICATED, FORBIDDEN -> {
+          output.printWarning(String.valueOf(error.getMessage()));
+          return Output.EXIT_UNDECIDED;
+        }
+        default -> {
+          runFile.deleteRun();
+          throw error;
+        }
       }
+    }
+  }
+
+  private static int finishRun(UndecidedRunFile runFile, int exitCode) throws IOException {
+    if (exitCode != Output.EXIT_UNDECIDED) {
+      runFile.deleteRun();
     }
     return exitCode;
+  }
+
+  private int submitRequest(SkywayClient client, PlanAnswer flight, AmendRequest request) {
+    return ChangeSubmitter.submitChange(client, createPlan(client, flight, request), () -> client.amendPlan(flight.id(), request), output);
   }
 
   private String formatOptions(SkywayClient client) {
@@ -297,98 +194,59 @@ public final class AmendCommand implements Callable<Integer> {
         .orElse(null);
   }
 
-  /** Returns the replacement of {@code flight} if it is the change as requested at {@code time}. */
-  private @Nullable Plan findSavedAmendment(SkywayClient client, PlanAnswer flight, Instant time) {
-    if (flight.replacedBy() == null
-        || Objects.requireNonNull(flight.plan()).reservations().isEmpty()) {
-      return null;
-    }
-    Plan saved;
+
+  /**
+   * Returns the request of the replacement of {@code flight}, if that is the requested change.
+   *
+   * @param baseTime the time to which the options are relative, or null for that of the request
+   */
+  private @Nullable AmendRequest findSavedRequest(SkywayClient client, PlanAnswer flight, @Nullable Instant baseTime) {
+    PlanId replacedBy = Objects.requireNonNull(flight.replacedBy());
     try {
-      saved = client.readPlan(flight.replacedBy()).plan();
-    } catch (RequestException error) {
-      // Another operator's replacement is private.
-      if (error.getCode() == ErrorCode.FORBIDDEN || error.getCode() == ErrorCode.NOT_FOUND) {
+      if (!(client.readPlan(replacedBy).plan() instanceof Plan saved && saved.options().amendment() instanceof Amendment amendment)) {
         return null;
       }
-      throw error;
+      Instant asOf = Instant.EPOCH.plusNanos(amendment.asOfNanos());
+      AmendRequest request = createRequest(flight, asOf, Objects.requireNonNullElse(baseTime, asOf), client.getAirspace());
+      return PlanCodec.matchesId(createPlan(client, flight, request), replacedBy, client.getAirspace()) ? request : null;
+    } catch (RequestException error) {
+      return switch (error.getCode()) {
+        // The replacement is another operator's, or the change was invalid at its time.
+        case FORBIDDEN, NOT_FOUND, INVALID_REQUEST -> null;
+        default -> throw error;
+      };
     }
-    return saved != null && isRequestedChange(client, flight, saved, time) ? saved : null;
   }
 
-  private boolean isRequestedChange(
-      SkywayClient client, PlanAnswer flight, Plan saved, Instant time) {
-    Plan plan = Objects.requireNonNull(flight.plan());
-    if (change.shiftSeconds != null
-        && (!saved.replaces().equals(List.of(flight.id()))
-            || saved.reservations().isEmpty()
-            || !saved.operator().equals(plan.operator())
-            || !saved
-                .reference()
-                .equals(Objects.requireNonNullElse(newReference, plan.reference())))) {
-      return false;
-    }
-    if (change.shiftSeconds instanceof Integer shiftSeconds
-        && (shiftSeconds != 0 || Amendments.isPlaceholder(saved))
-        && saved.options().annotations().totalShiftNanos() instanceof Long totalNanos) {
-      return totalNanos - Duration.ofSeconds(shiftSeconds).toNanos()
-          == prepareChange(client, flight.id(), plan, time, time)
-              .readFlightShiftNanos(flight.replacedBy());
-    }
-    Window remainder =
-        Window.createOpenEnded(Instant.EPOCH.until(client.readServiceTime()).toNanos());
-    return hashRemainder(saved, remainder, client.getAirspace())
-        .equals(
-            hashRemainder(createAmendment(flight, client, time), remainder, client.getAirspace()));
+  private static Plan createPlan(SkywayClient client, PlanAnswer flight, AmendRequest request) {
+    Plan plan = Amendments.applyRequest(request, flight.id(), Objects.requireNonNull(flight.plan()), Objects.requireNonNull(flight.filedAt()), client.getAirspace());
+    PlanValidator.validatePlan(plan, client.getAirspace());
+    return plan;
   }
 
-  /** Omits what depends on the time of the run: the past, and the time of an exit. */
-  private static PlanId hashRemainder(Plan plan, Window remainder, Airspace airspace) {
-    FreezeExit exit = plan.options().exit();
-    return PlanCodec.encodePlan(
-            plan.withEffects(
-                    Amendments.isPlaceholder(plan)
-                        ? List.of()
-                        : Amendments.clipReservations(plan.reservations(), remainder),
-                    Amendments.clipConstraints(plan.constraints(), remainder.startNanos()),
-                    plan.replaces())
-                .withOptions(
-                    new Plan.Options(
-                        RuleVersion.CURRENT,
-                        exit == null ? null : new FreezeExit(exit.cell(), exit.layer(), 0),
-                        null,
-                        false)),
-            airspace)
-        .id();
-  }
-
-  private Plan createAmendment(PlanAnswer answer, SkywayClient client, Instant now) {
-    Airspace airspace = client.getAirspace();
-    Plan flight = Objects.requireNonNull(answer.plan());
-    String reference = Objects.requireNonNullElse(newReference, flight.reference());
-    Amendments amendments = client.prepareAmendments(answer, now);
+  private AmendRequest createRequest(PlanAnswer flight, Instant asOf, Instant baseTime, Airspace airspace) {
+    AmendRequest.Change requested;
     if (change.shiftSeconds != null) {
-      return amendments.shiftPart(reference, Duration.ofSeconds(change.shiftSeconds).toNanos(), 0);
+      requested = new AmendRequest.Shift(change.shiftSeconds);
+    } else if (change.releaseTime != null) {
+      requested = new AmendRequest.Release(change.releaseTime.resolveTime(baseTime));
+    } else {
+      requested = new AmendRequest.Diversion(Objects.requireNonNull(routePlan).reservations(), startsInAir);
     }
-    if (change.releaseTime != null) {
-      return amendments.releaseRemainder(reference, change.releaseTime.resolveTime(now));
-    }
-    List<Reservation> route = Objects.requireNonNull(routePlan).reservations();
-    if (Amendments.clipReservations(
-            route, Window.ofSeconds(now.getEpochSecond(), Window.OPEN_END_SECONDS))
-        .isEmpty()) {
-      throw RequestException.createInvalid(
-          "--route reserves nothing after %s; to end the flight, use --release-after", now);
-    }
+    return new AmendRequest(asOf, requested, createExit(Objects.requireNonNull(flight.plan()), asOf, airspace), newReference);
+  }
+
+  /** A flight that is already on an exit keeps it, and states the position as its current one. */
+  private @Nullable FreezeExit createExit(Plan flight, Instant time, Airspace airspace) {
     if (exitPoint == null || exitAltitudeMeters == null) {
-      return amendments.replaceReservations(reference, route);
+      return null;
     }
     double[] degrees = AreaOptions.parsePoint("--exit-at", exitPoint);
-    FreezeExit exit =
-        new FreezeExit(
+    FreezeExit exit = new FreezeExit(
             Cells.H3.latLngToCell(degrees[0], degrees[1], airspace.getCellResolution()),
             (int) Math.floor(exitAltitudeMeters / airspace.getConfig().layerHeightMeters()),
-            Instant.EPOCH.until(now).toNanos());
-    return amendments.leaveFreeze(reference, exit, route);
+            Instant.EPOCH.until(time).toNanos());
+    return flight.options().exit() instanceof FreezeExit earlier && exit.timeNanos() < earlier.getExpiryNanos(airspace)
+        ? earlier.withCurrent(exit.getOrigin()) : exit;
   }
 }

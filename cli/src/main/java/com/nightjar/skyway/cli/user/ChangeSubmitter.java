@@ -1,5 +1,6 @@
 package com.nightjar.skyway.cli.user;
 
+import java.util.function.Supplier;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.client.InactivePlanException;
@@ -15,9 +16,14 @@ final class ChangeSubmitter {
 
   /** Returns the command's exit code. */
   static int submitChange(SkywayClient client, Plan plan, Output output) {
+ return submitChange(client, plan, () -> client.submitPlan(plan), output);
+ }
+
+ /** {@code submission} files {@code plan}. */
+ static int submitChange(SkywayClient client, Plan plan, Supplier<SubmitAnswer> submission, Output output) {
     String label = PlanText.formatLabel(plan.operator(), plan.reference());
     try {
-      SubmitAnswer answer = client.submitPlan(plan);
+      SubmitAnswer answer = submission.get();
       List<String> lines =
           PlanText.describeVerdict(answer.id(), label, answer.status(), answer.conflict());
       if (answer.status() == PlanStatus.ADMITTED) {

@@ -1,5 +1,9 @@
 package com.nightjar.skyway.cli.user;
 
+import com.nightjar.skyway.model.EncodedPlan;
+import com.nightjar.skyway.model.PlanIdentity;
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.api.ConflictAnswer;
 import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.PlanAnswer;
@@ -35,42 +39,14 @@ final class Preemption {
   private record Progress(@Nullable PlanAnswer booking, int retryCount) {}
 
   private final SkywayClient client;
-  private final SavedFlights savedFlights;
   private final Plan flight;
 
-  private final List<List<PlanId>> preferredFlights;
+ /** Only a version of the airspace has the earlier default noise levels. */
+ private final Airspace firstAirspace;
 
-  /**
-   * {@code preferredFlights} is the result of {@link #chooseFlights}, or empty for a whole flight.
-   */
-  Preemption(SkywayClient client, Plan flight, List<List<PlanId>> preferredFlights) {
-    this.preferredFlights = preferredFlights;
-    this.client = client;
-    this.flight = flight;
-    savedFlights = new SavedFlights(client);
-  }
+ Preemption(SkywayClient client, Plan flight) { this.client = client; this.flight = flight; firstAirspace = client.readAirspace(0); }
 
-  /**
-   * Returns a minimal set of flights whose replacement admits all unbooked {@code parts}. After a
-   * failure it returns none, and each part's own search reports the cause.
-   */
-  static List<List<PlanId>> chooseFlights(SkywayClient client, List<Plan> parts) {
-    try {
-      List<Plan> unbooked =
-          parts.stream()
-              .filter(part -> new Preemption(client, part, List.of()).findBooking() == null)
-              .toList();
-      return unbooked.isEmpty()
-          ? List.of()
-          : new PreemptionSearch(client, new SavedFlights(client), unbooked, List.of())
-              .chooseTargets()
-              .flights();
-    } catch (RequestException _) {
-      return List.of();
-    }
-  }
-
-  /** Retries when a concurrent plan invalidates the dry run on which the targets were chosen. */
+/** Retries when a concurrent plan invalidates the dry run on which the targets were chosen. */
   Result submitFlight() {
     if (findEarlierResult() instanceof ListedPlan earlier) {
       return submitPlan(Objects.requireNonNull(earlier.plan()));
@@ -79,7 +55,7 @@ final class Preemption {
     int attemptCount = 0;
     for (int retryCount = 0; ; retryCount++) {
       Plan plan = createPlan(retryCount, List.of());
-      if (savedFlights.findSavedPlan(plan) == null) {
+      if (findSavedPlan(plan) == null) {
         PreemptionSearch.Choice choice = chooseTargets();
         boolean hasPersistentConflict =
             choice.conflict() instanceof ConflictAnswer conflict
@@ -88,13 +64,13 @@ final class Preemption {
         // The dry runs may have met the booking of a concurrent run.
         if (result != null
             && (hasPersistentConflict || attemptCount >= MAX_ATTEMPT_COUNT)
-            && savedFlights.findSavedPlan(plan) == null) {
+            && findSavedPlan(plan) == null) {
           return result;
         }
         attemptCount++;
         plan =
             plan.withAnnotations(
-                plan.options().annotations().withPreemptionTargets(choice.getTargets()));
+                plan.options().annotations().withPreemptionTargets(choice.targets()));
       }
       result = submitRetry(plan);
       if (result.answer().status() != PlanStatus.EXCLUDED) {
@@ -110,25 +86,22 @@ final class Preemption {
     Progress progress = readProgress();
     return progress.booking() instanceof PlanAnswer booking && booking.plan() instanceof Plan plan
         ? plan
-        : createPlan(progress.retryCount(), chooseTargets().getTargets());
+        : createPlan(progress.retryCount(), chooseTargets().targets());
   }
 
-  /** Returns the saved plan of this emergency that is not excluded, or null. */
-  @Nullable PlanAnswer findBooking() {
-    return readProgress().booking();
-  }
+
 
   private Progress readProgress() {
     if (findEarlierResult() instanceof ListedPlan earlier) {
       return new Progress(client.readPlan(earlier.id()), 0);
     }
     for (int retryCount = 0; ; retryCount++) {
-      PlanAnswer saved = savedFlights.findSavedPlan(createPlan(retryCount, List.of()));
+      PlanAnswer saved = findSavedPlan(createPlan(retryCount, List.of()));
       if (saved == null) {
         return new Progress(null, retryCount);
       }
       if (saved.status() == PlanStatus.EXCLUDED) {
-        saved = savedFlights.findSavedPlan(createPlan(retryCount, getTargets(saved)));
+        saved = findSavedPlan(createPlan(retryCount, getTargets(saved)));
       }
       if (saved != null && saved.status() != PlanStatus.EXCLUDED) {
         return new Progress(saved, retryCount);
@@ -160,7 +133,7 @@ final class Preemption {
   }
 
   private PreemptionSearch.Choice chooseTargets() {
-    return new PreemptionSearch(client, savedFlights, List.of(flight), preferredFlights)
+    return new PreemptionSearch(client, flight)
         .chooseTargets();
   }
 
@@ -168,34 +141,40 @@ final class Preemption {
     return Objects.requireNonNull(saved.plan()).options().annotations().preemptionTargets();
   }
 
-  /**
-   * Finds this flight if it was admitted with targets that no annotation names: by hand, or by
-   * version 0.2.0, which gave each attempt its own reference.
-   */
-  private @Nullable ListedPlan findEarlierResult() {
-    for (int attempt = 1; attempt <= MAX_ATTEMPT_COUNT; attempt++) {
-      String reference =
-          attempt == 1
-              ? flight.reference()
-              : PlanSplitter.appendSuffix(flight.reference(), " (attempt " + attempt + ")");
-      List<ListedPlan> plans = savedFlights.listPlansIfAvailable(flight.operator(), reference);
-      if (plans == null || plans.isEmpty()) {
-        return null;
+
+ /** Finds this flight if it was admitted with targets that were chosen by hand. */
+ private @Nullable ListedPlan findEarlierResult() {
+ try {
+ return client.findLocalPlans(flight.operator(), flight.reference()).stream()
+  .filter(listed -> listed.status() == PlanStatus.ADMITTED && isSameFlight(Objects.requireNonNull(listed.plan()))).findFirst().orElse(null);
+ } catch (RequestException error) {
+ // The listing needs every shard, and an emergency must not.
+ if (error.getCode() != ErrorCode.UNAVAILABLE) { throw error; }
+ return null;
+ }
+ }
+
+ /** Reads the saved plan with the content of {@code plan}, or returns null. */
+ private @Nullable PlanAnswer findSavedPlan(Plan plan) {
+    EncodedPlan encoded = PlanCodec.encodePlan(plan, firstAirspace);
+    for (PlanId id : PlanIdentity.listIds(encoded, firstAirspace)) {
+      try {
+      PlanAnswer saved = client.readPlan(id);
+      if (saved.plan() instanceof Plan content && saved.position() instanceof String position
+          ? PlanIdentity.isSamePlan(encoded, new EncodedPlan(id, PlanCodec.encodeSavedPlan(content, firstAirspace).content()), Positions.parsePosition("position", position), firstAirspace)
+          : id.equals(encoded.id())) {
+        return saved;
       }
-      for (ListedPlan listed : plans) {
-        if (listed.status() == PlanStatus.ADMITTED
-            && isSameFlight(Objects.requireNonNull(listed.plan()))) {
-          return listed;
-        }
-      }
+      } catch (RequestException error) { if (error.getCode() != ErrorCode.NOT_FOUND && error.getCode() != ErrorCode.ARCHIVED) { throw error; } }
     }
     return null;
-  }
+ }
+
 
   private boolean isSameFlight(Plan saved) {
     Plan expected =
         flight
-            .withReference(saved.reference())
+            
             .withEffects(flight.reservations(), flight.constraints(), saved.replaces())
             .withOptions(saved.options());
     return saved.replaces().containsAll(flight.replaces())

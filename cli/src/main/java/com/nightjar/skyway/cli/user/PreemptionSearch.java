@@ -40,20 +40,13 @@ final class PreemptionSearch {
   /**
    * A minimal set of flights, or none with the emergency's {@code conflict} if no set admits it.
    */
-  record Choice(List<List<PlanId>> flights, @Nullable ConflictAnswer conflict) {
-    List<PlanId> getTargets() {
-      return listTargets(flights);
-    }
-  }
+  record Choice(List<PlanId> targets, @Nullable ConflictAnswer conflict) {}
 
-  private final SkywayClient client;
-  private final SavedFlights savedFlights;
-  private final List<Plan> emergencyParts;
+ private final SkywayClient client;
+ private final Plan emergency;
+ private final List<PlanId> targets = new ArrayList<>();
 
-  /** The active parts of each chosen flight. */
-  private final List<List<PlanId>> flights;
-
-  /** The plans that the cluster reported as started or inactive. */
+/** The plans that the cluster reported as started or inactive. */
   private final Set<PlanId> rejectedIds = new HashSet<>();
 
   /** A zone of each shard that the search has used, and the emergency does not touch. */
@@ -61,17 +54,8 @@ final class PreemptionSearch {
 
   private final Set<Integer> failedShards = new HashSet<>();
 
-  /** The search starts with {@code initialFlights}, and keeps those that are needed. */
-  PreemptionSearch(
-      SkywayClient client,
-      SavedFlights savedFlights,
-      List<Plan> emergencyParts,
-      List<List<PlanId>> initialFlights) {
-    this.client = client;
-    this.savedFlights = savedFlights;
-    this.emergencyParts = emergencyParts;
-    flights = new ArrayList<>(initialFlights);
-  }
+PreemptionSearch(SkywayClient client, Plan emergency) { this.client = client; this.emergency = emergency; }
+
 
   /**
    * If another shard fails the search, it is repeated without the flights that touch a failed one.
@@ -84,7 +68,7 @@ final class PreemptionSearch {
         throw error;
       }
       zoneByOtherShard.clear();
-      flights.clear();
+      targets.clear();
       Choice choice = chooseTargets();
       if (choice.conflict() != null) {
         throw error;
@@ -122,12 +106,7 @@ final class PreemptionSearch {
       return true;
     }
     Set<Integer> ownShards =
-        emergencyParts.stream()
-            .flatMapToInt(part ->
-                IntStream.of(
-                    Zones.listPlanZones(
-                        client.computePlanId(part), part, List.of(), client.getAirspace())))
-            .mapToObj(shardMap::getShard)
+        IntStream.of(Zones.listPlanZones(client.computePlanId(emergency), emergency, List.of(), client.getAirspace())).mapToObj(shardMap::getShard)
             .collect(Collectors.toSet());
     List<Integer> otherZones =
         zones.filter(zone -> !ownShards.contains(shardMap.getShard(zone))).boxed().toList();
@@ -141,24 +120,15 @@ final class PreemptionSearch {
   private Choice searchTargets() {
     ConflictAnswer ownConflict = null;
     for (int step = 0; step < MAX_STEP_COUNT; step++) {
-      CheckAnswer answer = checkFlights(flights);
-      if (answer == null) {
-        rejectPlans(
-            flights.stream()
-                .filter(parts -> checkFlights(List.of(parts)) == null)
-                .flatMap(List::stream)
-                .toList());
-        continue;
+      CheckAnswer answer = checkTargets(targets); if (answer == null) { rejectPlans(targets.stream().filter(id -> checkTargets(List.of(id)) == null).toList());continue;
       }
       ConflictAnswer conflict = answer.conflict();
       if (conflict == null) {
         removeRedundantTargets();
-        return new Choice(List.copyOf(flights), null);
+        return new Choice(List.copyOf(targets), null);
       }
-      ownConflict = flights.isEmpty() || ownConflict == null ? conflict : ownConflict;
-      if (conflict.target() instanceof PlanId inactive && listTargets(flights).contains(inactive)) {
-        flights.replaceAll(parts -> savedFlights.replacePart(parts, inactive, answer.current()));
-        rejectPlans(List.of(inactive));
+      ownConflict = targets.isEmpty() || ownConflict == null ? conflict : ownConflict;
+      if (conflict.target() instanceof PlanId inactive && targets.contains(inactive)) {rejectPlans(List.of(inactive));
       } else if (!addReplaceableFlight(conflict)) {
         return new Choice(List.of(), ownConflict);
       }
@@ -186,23 +156,10 @@ final class PreemptionSearch {
           && !rejectedIds.contains(id)
           && acceptZones(
               IntStream.of(Zones.listPlanZones(id, member, List.of(), client.getAirspace())))) {
-        SavedFlights.Flight flight =
-            savedFlights.findFlight(
-                id,
-                member,
-                Objects.requireNonNull(saved.filedAt()),
-                emergencyParts.getFirst().operator());
-        if (!flight.hasStarted()
-            && acceptZones(flight.activeIds().stream().mapToInt(PlanId::getHomeZone))) {
-          flights.add(removeRejectedIds(flight.activeIds()));
-          return true;
-        }
-        if (savedFlights.isStartAssumed(flight)) {
-          unverifiedId = id;
-        }
-      }
-    }
-    if (unverifiedId != null) {
+        try {
+ if (!FlightStartReader.hasStarted(client, id, member, Objects.requireNonNull(saved.filedAt()))) { targets.add(id); return true; }
+ } catch (RequestException error) { if (error.getCode() != ErrorCode.UNAVAILABLE) { throw error; } unverifiedId = id; } } }
+if (unverifiedId != null) {
       throw new RequestException(
           ErrorCode.UNAVAILABLE,
           "no node can tell whether flight %s has started; submit the emergency again"
@@ -211,50 +168,18 @@ final class PreemptionSearch {
     return false;
   }
 
-  private void rejectPlans(List<PlanId> ids) {
-    rejectedIds.addAll(ids);
-    flights.replaceAll(this::removeRejectedIds);
-    flights.removeIf(List::isEmpty);
-  }
 
-  private List<PlanId> removeRejectedIds(List<PlanId> ids) {
-    return ids.stream().filter(id -> !rejectedIds.contains(id)).toList();
-  }
+ private void rejectPlans(List<PlanId> ids) { rejectedIds.addAll(ids); targets.removeAll(ids); }
 
-  private void removeRedundantTargets() {
-    for (List<PlanId> parts : List.copyOf(flights)) {
-      CheckAnswer answer =
-          checkFlights(flights.stream().filter(other -> !other.equals(parts)).toList());
-      if (answer != null && answer.status() == PlanStatus.ADMITTED) {
-        flights.remove(parts);
-      }
-    }
-  }
+ private void removeRedundantTargets() {
+ for (PlanId target : List.copyOf(targets)) {
+ CheckAnswer answer = checkTargets(targets.stream().filter(other -> !other.equals(target)).toList());
+ if (answer != null && answer.status() == PlanStatus.ADMITTED) { targets.remove(target); } }
+ }
 
-  /**
-   * Returns the answer of the first part that fails, or of the last, or null if one of {@code
-   * chosenFlights} has started.
-   */
-  private @Nullable CheckAnswer checkFlights(List<List<PlanId>> chosenFlights) {
-    try {
-      for (int index = 0; ; index++) {
-        CheckAnswer answer =
-            client.checkPlan(
-                PreemptionPlans.createPlan(
-                    emergencyParts.get(index), DRY_RUN_RETRY_COUNT, listTargets(chosenFlights)));
-        if (answer.status() != PlanStatus.ADMITTED || index == emergencyParts.size() - 1) {
-          return answer;
-        }
-      }
-    } catch (RequestException error) {
-      if (error.getCode() != ErrorCode.INVALID_REQUEST || chosenFlights.isEmpty()) {
-        throw error;
-      }
-      return null;
-    }
-  }
-
-  private static List<PlanId> listTargets(List<List<PlanId>> chosenFlights) {
-    return chosenFlights.stream().flatMap(List::stream).toList();
-  }
+ /** Returns the emergency's verdict with {@code chosenIds}, or null if one of them has started. */
+ private @Nullable CheckAnswer checkTargets(List<PlanId> chosenIds) {
+ try { return client.checkPlan(PreemptionPlans.createPlan(emergency, DRY_RUN_RETRY_COUNT, chosenIds));
+ } catch (RequestException error) { if (error.getCode() != ErrorCode.INVALID_REQUEST || chosenIds.isEmpty()) { throw error; } return null; }
+ }
 }

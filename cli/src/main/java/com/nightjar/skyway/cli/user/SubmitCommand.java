@@ -56,7 +56,7 @@ public final class SubmitCommand implements Callable<Integer> {
           Output.EXIT_UNDECIDED);
 
   /** What is printed for one plan. */
-  record Report(ObjectNode json, List<String> lines, int exitCode) {}
+  private record Report(ObjectNode json, List<String> lines, int exitCode) {}
 
   @Parameters(
       arity = "0..1",
@@ -105,77 +105,47 @@ public final class SubmitCommand implements Callable<Integer> {
               "--preempt needs \"emergency\": true, which plan \"%s\" lacks", plan.reference());
         }
       }
-      if (maxDelaySeconds != null
-          && (isDryRun
-              || isPreempting
-              || SplitFlight.groupParts(plans, client.getAirspace()).size() < plans.size())) {
-        throw new UsageException(
-            "--max-delay-s excludes --dry-run, --preempt and flights of several parts");
-      }
-      return processPlans(client, plans);
+      if (maxDelaySeconds != null && (isDryRun || isPreempting)) { throw new UsageException("--max-delay-s excludes --dry-run and --preempt"); }return processPlans(client, plans);
     }
   }
 
   /** Stops at a failure of the connection or the token, which every later plan would repeat. */
   private int processPlans(SkywayClient client, List<Plan> plans) {
-    Deque<List<Plan>> unsentGroups =
-        new ArrayDeque<>(SplitFlight.groupParts(plans, client.getAirspace()));
-    Deque<CompletableFuture<List<Report>>> reports = new ArrayDeque<>();
+    Deque<Plan> unsentPlans = new ArrayDeque<>(plans);
+    Deque<CompletableFuture<Report>> reports = new ArrayDeque<>();
     AtomicBoolean isStopped = new AtomicBoolean();
-    int sentCount = 0;
+    
     int worstRank = 0;
     boolean hasExclusion = false;
     do {
-      while (!unsentGroups.isEmpty() && reports.size() < concurrency && !isStopped.get()) {
-        List<Plan> parts = unsentGroups.remove();
-        sentCount += parts.size();
-        reports.add(client.callAsync(() -> processParts(client, parts, isStopped)));
-      }
-      for (Report report : reports.remove().join()) {
-        output.printAnswer(report.json(), report.lines());
+      while (!unsentPlans.isEmpty() && reports.size() < concurrency && !isStopped.get()) {
+        Plan plan = unsentPlans.remove(); reports.add(client.callAsync(() -> processPlan(client, plan, isStopped))); } Report report = reports.remove().join();output.printAnswer(report.json(), report.lines());
         hasExclusion |= report.json().has("conflict") && !isDryRun;
         worstRank = Math.max(worstRank, EXIT_CODE_ORDER.indexOf(report.exitCode()));
-      }
-    } while (!reports.isEmpty() || (!unsentGroups.isEmpty() && !isStopped.get()));
+    } while (!reports.isEmpty() || (!unsentPlans.isEmpty() && !isStopped.get()));
     if (hasExclusion) {
       output.printWarning(
           "the same plan always gets the same verdict; to try an excluded one again, change its reference");
     }
-    if (sentCount < plans.size()) {
+    if (!unsentPlans.isEmpty()) {
       output.printWarning(
           "the last %d of %d plans were not sent; submitting the same file again is safe"
-              .formatted(plans.size() - sentCount, plans.size()));
+              .formatted(unsentPlans.size(), plans.size()));
     }
     return EXIT_CODE_ORDER.get(worstRank);
   }
 
-  private List<Report> processParts(
-      SkywayClient client, List<Plan> parts, AtomicBoolean isStopped) {
-    List<List<PlanId>> preferredFlights =
-        isPreempting && parts.size() > 1 ? Preemption.chooseFlights(client, parts) : List.of();
-    if (parts.size() == 1 || isDryRun) {
-      return parts.stream()
-          .map(part -> processPlan(client, part, preferredFlights, isDryRun, isStopped))
-          .toList();
-    }
 
-    return new SplitFlight(client, parts, isPreempting)
-        .submitParts(
-            part -> processPlan(client, part, preferredFlights, true, isStopped),
-            part -> processPlan(client, part, preferredFlights, false, isStopped),
-            isStopped);
-  }
 
   private Report processPlan(
       SkywayClient client,
       Plan plan,
-      List<List<PlanId>> preferredFlights,
-      boolean isCheck,
+      
       AtomicBoolean isStopped) {
     try {
-      if (isCheck) {
+      if (isDryRun) {
         Plan checked =
-            isPreempting ? new Preemption(client, plan, preferredFlights).choosePlan() : plan;
+            isPreempting ? new Preemption(client, plan).choosePlan() : plan;
         CheckAnswer answer = client.checkPlan(checked);
         return createReport(checked, answer, answer.id(), answer.status(), answer.conflict());
       }
@@ -184,7 +154,7 @@ public final class SubmitCommand implements Callable<Integer> {
       }
       Preemption.Result result =
           isPreempting
-              ? new Preemption(client, plan, preferredFlights).submitFlight()
+              ? new Preemption(client, plan).submitFlight()
               : new Preemption.Result(plan, client.submitPlan(plan));
       SubmitAnswer answer = result.answer();
       return createReport(result.plan(), answer, answer.id(), answer.status(), answer.conflict());

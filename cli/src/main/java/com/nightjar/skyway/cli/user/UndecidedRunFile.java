@@ -1,5 +1,7 @@
 package com.nightjar.skyway.cli.user;
 
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import com.nightjar.skyway.cli.UsageException;
 import com.nightjar.skyway.model.PlanId;
 import java.io.IOException;
@@ -15,7 +17,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Records a run of {@code amend} whose outcome is unknown. The saved plans cannot tell its
+ * Records a run of {@code amend} until its outcome is known. The saved plans cannot tell its
  * repetition from a further change with the same options.
  */
 final class UndecidedRunFile {
@@ -23,7 +25,7 @@ final class UndecidedRunFile {
   private static final Duration MAX_AGE = Duration.ofHours(1);
 
   /** What a run resolved its reference and its relative times to. */
-  record Run(PlanId flightId, Instant time, List<PlanId> partIds) {}
+  record Run(PlanId flightId, Instant time) {}
 
   private final Path path;
 
@@ -47,25 +49,21 @@ final class UndecidedRunFile {
 
   @Nullable Run findRun(Instant now) throws IOException {
     List<String> lines = Files.exists(path) ? Files.readAllLines(path) : List.of();
-    if (lines.size() < 3) {
+    if (lines.size() != 2) {
       return null;
     }
     Run run =
         new Run(
             UsageException.parseId(lines.getFirst()),
-            Instant.parse(lines.get(1)),
-            lines.stream().skip(2).map(UsageException::parseId).toList());
+            Instant.parse(lines.get(1)));
     return run.time().plus(MAX_AGE).isAfter(now) ? run : null;
   }
 
   void writeRun(Run run) throws IOException {
-    Files.createDirectories(Objects.requireNonNull(path.getParent()));
-    Files.write(
-        path,
-        Stream.concat(Stream.of(run.flightId(), run.time()), run.partIds().stream())
-            .map(Object::toString)
-            .toList());
-  }
+    Path directory = Files.createDirectories(Objects.requireNonNull(path.getParent()));
+ Path temporaryFile = Files.write(Files.createTempFile(directory, "amend", ".tmp"), List.of(run.flightId().toString(), run.time().toString()), StandardOpenOption.SYNC);
+ Files.move(temporaryFile, path, StandardCopyOption.ATOMIC_MOVE);
+}
 
   void deleteRun() throws IOException {
     if (Files.exists(path)) {

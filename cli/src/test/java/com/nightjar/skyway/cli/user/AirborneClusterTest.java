@@ -1,5 +1,6 @@
 package com.nightjar.skyway.cli.user;
 
+import com.nightjar.skyway.model.AmendRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -111,162 +112,60 @@ class AirborneClusterTest {
         .hasMessageContaining("the same exit");
   }
 
-  @Test
-  void exitPassesOtherPartsOfItsClosureAndNoOtherFreeze() {
-    Plan flight = createFlight("acme", "a", 36, -120, 600);
-    Amendments amendments = createAmendments(submitAdmitted(acme, flight), flight);
-    Window window = Window.createOpenEnded(createWindow(-60, 0).startNanos());
-    Map.of("fire (1/2)", 36.0, "fire (2/2)", 36.01, "parade (2/2)", 36.02)
-        .forEach((reference, latitude) ->
-            submitAdmitted(
-                authority,
-                createFlight("authority", reference, latitude, 0, 1)
-                    .withEffects(
-                        List.of(),
-                        List.of(new Constraint.Freeze(window, getCells(latitude))),
-                        List.of())));
-    FreezeExit exit = new FreezeExit(getCells(36).getCell(0), 1, createWindow(0, 1).startNanos());
-    List<Reservation> route =
-        Stream.of(36.01, 36.02)
-            .map(latitude -> new Reservation(getCells(latitude), 0b10, createWindow(0, 300)))
-            .toList();
-    Plan crossing = amendments.leaveFreeze("exit", exit, route);
-    Plan leaving = amendments.leaveFreeze("exit", exit, route.subList(0, 1));
 
-    assertThat(
-            findFailedRule(
-                acme,
-                crossing.withAnnotations(
-                    PlanAnnotations.NONE.withExitFreezeWindows(List.of(window)))))
-        .isEqualTo(Rule.FREEZE);
-    assertThat(
-            acme.findAlternatives(
-                    crossing
-                        .withAnnotations(
-                            PlanAnnotations.NONE.withExitFreezeWindows(List.of(window)))
-                        .withReference("unsaved"),
-                    Duration.ZERO)
-                .delay())
-        .isNull();
-    assertThat(acme.findAlternatives(leaving, Duration.ZERO).delay()).isNotNull();
-    assertThat(acme.checkPlan(leaving).status()).isEqualTo(PlanStatus.ADMITTED);
-    assertThat(
-            acme.readPlan(submitAdmitted(acme, leaving))
-                .plan()
-                .options()
-                .annotations()
-                .exitFreezeWindows())
-        .containsExactly(window);
+
+
+
+
+
+
+ /** In {@code steps}, E files the exit or amends it, C files the closure over the aircraft or amends it, and S files a smaller version of it. */
+ @ParameterizedTest
+ @CsvSource({"38.0, EC, -240", "38.1, EC, 0", "38.2, SEC, -240", "38.3, ECECC, -60", "38.4, CEEC, -240"})
+ void currentPositionPassesClosureOverAircraftAndNoOther(double latitude, String steps, int closureStartSeconds) {
+  CellSet present = getCells(latitude + 0.01);
+  CellSet next = getCells(latitude + 0.02);
+  CellSet beside = getCells(latitude + 0.03);
+  Window window = createWindow(closureStartSeconds, 3600);
+  Plan flight = createFlight("acme", steps, latitude, -240, 600);
+  List<Reservation> held = List.of(flight.reservations().getFirst(), createLeg(present));
+  PlanId id = submitAdmitted(acme, flight.withEffects(held, List.of(), List.of()));
+  submitFreeze(window, beside, List.of());
+  Instant now = Instant.ofEpochSecond(nowSeconds);
+  FreezeExit exit = new FreezeExit(getCells(latitude).getCell(0), 1, createWindow(-180, 0).startNanos());
+  List<PlanId> closureIds = List.of();
+  for (int step : steps.chars().toArray()) {
+   if (step == 'E') { id = acme.amendPlan(id, AmendRequest.ofDiversion(now, held).withExit(exit)).id(); } else {
+    closureIds = List.of(submitFreeze(window, step == 'S' ? next : CellSet.of(present.getCell(0), next.getCell(0)), closureIds)); }
   }
+  FreezeExit currentExit = exit.withCurrent(new FreezeExit.Position(present.getCell(0), 1, createWindow(0, 1).startNanos()));
+  AmendRequest diversion = AmendRequest.ofDiversion(now, List.of(createLeg(present), createLeg(next)));
+  Plan forged = acme.prepareAmendments(acme.readPlan(id), now).leaveFreeze("forged", currentExit, List.of(createLeg(present), createLeg(beside)))
+    .withAnnotations(PlanAnnotations.NONE.withExitFreezeWindows(List.of(window)));
 
-  @Test
-  void exitPassesLaterFreezeOnlyIfItCoversTheAircraft() {
-    Plan flight = createFlight("acme", "a", 37.5, -240, 600);
-    FreezeExit exit =
-        new FreezeExit(getCells(37.5).getCell(0), 1, createWindow(-180, 0).startNanos());
-    Reservation present = new Reservation(getCells(37.5), 0b10, createWindow(0, 240));
-    Plan leaving =
-        createAmendments(submitAdmitted(acme, flight), flight)
-            .leaveFreeze(
-                "exit",
-                exit,
-                List.of(present, new Reservation(getCells(37.52), 0b10, createWindow(240, 250))));
-    Amendments amendments = createAmendments(submitAdmitted(acme, leaving), leaving);
-    submitAdmitted(
-        authority,
-        createFlight("authority", "later", 37.5, 0, 1)
-            .withEffects(
-                List.of(),
-                List.of(
-                    new Constraint.Freeze(
-                        createWindow(-60, 3600),
-                        CellSet.of(exit.cell(), getCells(37.51).getCell(0))),
-                    new Constraint.Freeze(createWindow(-60, 7200), getCells(37.52))),
-                List.of()));
-    List<Plan> diversions =
-        Stream.of(37.51, 37.52)
-            .map(latitude -> new Reservation(getCells(latitude), 0b10, createWindow(0, 240)))
-            .map(leg -> amendments.leaveFreeze("diversion", exit, List.of(present, leg)))
-            .toList();
+  assertThat(acme.findAlternatives(forged, Duration.ZERO).delay()).isNull();
+  assertThat(acme.checkPlan(forged).conflict().rule()).isEqualTo(Rule.FREEZE);
+  assertThat(findFailedRule(acme, forged)).isEqualTo(Rule.FREEZE);
+  assertThat(acme.amendPlan(id, diversion).conflict().rule()).isEqualTo(Rule.FREEZE);
+  assertThat(acme.amendPlan(id, diversion.withExit(currentExit)).active()).isTrue();
+ }
 
-    assertThat(findFailedRule(acme, diversions.getLast())).isEqualTo(Rule.FREEZE);
-    submitAdmitted(acme, diversions.getFirst());
+ @Test
+ void commandStatesLaterPositionOfExitAsCurrent() throws IOException {
+  PlanId id = submitAdmitted(acme, createFlight("acme", "two closures", 37.5, -120, 600));
+  for (double latitude : List.of(37.5, 37.51)) {
+   CellSet cells = CellSet.of(getCells(latitude).getCell(0), getCells(latitude + 0.01).getCell(0));
+   submitFreeze(createWindow(0, 3600), cells, List.of());
+   String route = cluster.writePlans(createFlight("acme", "route", latitude, 0, 1).withEffects(List.of(createLeg(cells)), List.of(), List.of()));
+
+   CommandResult result = cluster.runAs("acme", "amend", "--reference=two closures", "--route=" + route, "--exit-at=" + latitude + ",-100", "--exit-altitude-m=45");
+
+   assertThat(result.exitCode()).as("%s", result).isZero();
   }
+  assertThat(acme.readPlan(acme.readPlan(id).current()).plan().options().exit().listPositions()).extracting(FreezeExit.Position::cell)
+   .containsExactly(getCells(37.5).getCell(0), getCells(37.51).getCell(0));
+ }
 
-  @Test
-  void exitPassesLaterBackdatedFreezeOverAircraft() {
-    Plan flight = createFlight("acme", "a", 37.8, -240, 600);
-    FreezeExit exit =
-        new FreezeExit(getCells(37.8).getCell(0), 1, createWindow(-180, 0).startNanos());
-    Reservation present = new Reservation(getCells(37.81), 0b10, createWindow(0, 240));
-    Reservation next = new Reservation(getCells(37.82), 0b10, createWindow(0, 240));
-    Plan leaving =
-        createAmendments(submitAdmitted(acme, flight), flight)
-            .leaveFreeze("exit", exit, List.of(present));
-    Amendments amendments = createAmendments(submitAdmitted(acme, leaving), leaving);
-    Constraint freeze =
-        new Constraint.Freeze(
-            createWindow(-240, 3600),
-            CellSet.of(present.cells().getCell(0), next.cells().getCell(0)));
-    submitAdmitted(
-        authority,
-        createFlight("authority", "backdated", 37.8, 0, 1)
-            .withEffects(List.of(), List.of(freeze), List.of()));
-
-    submitAdmitted(acme, amendments.leaveFreeze("diversion", exit, List.of(present, next)));
-  }
-
-  /**
-   * In {@code steps}, E files the exit or amends it, C files the backdated closure or amends it,
-   * and O files a version of that closure over only the exit's position.
-   */
-  @ParameterizedTest
-  @CsvSource({
-    "38.0, ECE, ADMITTED",
-    "38.1, ECC, ADMITTED",
-    "38.2, EECCEE, ADMITTED",
-    "38.3, OECE, ADMITTED",
-    "38.4, CEEE, EXCLUDED",
-    "38.5, CECC, EXCLUDED",
-    "38.6, CECECE, EXCLUDED"
-  })
-  void exitPassesBackdatedFreezeOnlyIfItsFirstVersionIsNewer(
-      double latitude, String steps, PlanStatus expected) {
-    long origin = getCells(latitude).getCell(0);
-    long neighbor = getCells(latitude + 0.01).getCell(0);
-    long target = getCells(latitude + 0.02).getCell(0);
-    Window window = createWindow(-120, 300);
-    List<Reservation> held = List.of(new Reservation(CellSet.of(origin, neighbor), 0b10, window));
-    Plan flight =
-        createFlight("acme", steps, latitude, 0, 1).withEffects(held, List.of(), List.of());
-    PlanId flightId = submitAdmitted(acme, flight);
-    FreezeExit exit = new FreezeExit(origin, 1, createWindow(0, 1).startNanos());
-    List<PlanId> closureIds = List.of();
-    for (int step : steps.chars().toArray()) {
-      if (step == 'E') {
-        flight = createAmendments(flightId, flight).leaveFreeze("exit", exit, held);
-        flightId = submitAdmitted(acme, flight);
-      } else {
-        Constraint freeze =
-            new Constraint.Freeze(
-                window, step == 'O' ? CellSet.of(origin) : CellSet.of(neighbor, target));
-        Plan closure =
-            createFlight("authority", steps, latitude, 0, 1)
-                .withEffects(List.of(), List.of(freeze), closureIds);
-        closureIds = List.of(submitAdmitted(authority, closure));
-      }
-    }
-
-    Plan diversion =
-        createAmendments(flightId, flight)
-            .leaveFreeze(
-                "diversion",
-                exit,
-                List.of(new Reservation(CellSet.of(neighbor, target), 0b10, createWindow(0, 300))));
-
-    assertThat(acme.checkPlan(diversion).status()).isEqualTo(expected);
-    assertThat(acme.submitPlan(diversion).status()).isEqualTo(expected);
-  }
 
   @Test
   void exitPassesNoAmendmentOfOlderFreezeBesideItsPosition() {
@@ -449,12 +348,18 @@ class AirborneClusterTest {
         operator, reference, 4, Noise.UNSTATED, false, List.of(reservation), List.of(), List.of());
   }
 
-  private Window createWindow(long startOffsetSeconds, long endOffsetSeconds) {
+  private Reservation createLeg(CellSet cells) { return new Reservation(cells, 0b10, createWindow(0, 240)); }
+
+ private PlanId submitFreeze(Window window, CellSet cells, List<PlanId> targets) {
+  return submitAdmitted(authority, createFlight("authority", "closure", 0, 0, 1).withEffects(List.of(), List.of(new Constraint.Freeze(window, cells)), targets));
+ }
+
+ private Window createWindow(long startOffsetSeconds, long endOffsetSeconds) {
     return Window.ofSeconds(nowSeconds + startOffsetSeconds, nowSeconds + endOffsetSeconds);
   }
 
   private Amendments createAmendments(PlanId id, Plan flight) {
-    return new Amendments(id, flight, Instant.ofEpochSecond(nowSeconds), acme.getAirspace());
+    return new Amendments(id, flight, Instant.EPOCH, Instant.ofEpochSecond(nowSeconds), acme.getAirspace());
   }
 
   private static CellSet getCells(double latitude) {

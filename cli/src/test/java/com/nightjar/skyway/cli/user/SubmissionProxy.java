@@ -1,5 +1,10 @@
 package com.nightjar.skyway.cli.user;
 
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.api.JsonInput;
+import com.nightjar.skyway.server.flight.AmendCall;
+import com.nightjar.skyway.api.PlanAnswer;
+import com.nightjar.skyway.model.Amendments;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.ErrorAnswer;
@@ -74,7 +79,8 @@ record SubmissionProxy(
       if (body != null && exchange.getRequestURI().getPath().equals("/v1/plans")) {
         beforeSubmission.accept(new PlanReader(client.getAirspace().getConfig()).parsePlan(body));
       }
-      String target = exchange.getRequestURI().toString();
+      if (body != null && exchange.getRequestURI().getPath().endsWith("/amend")) {
+ beforeSubmission.accept(createAmendment(PlanId.parseId(exchange.getRequestURI().getPath().split("/", -1)[3]), body)); } String target = exchange.getRequestURI().toString();
       answer = rewriteAnswer.apply(target, client.callNode(node, target, body, JsonNode.class));
     } catch (RequestException error) {
       statusCode = error.getCode().getHttpStatus();
@@ -89,4 +95,12 @@ record SubmissionProxy(
       exchange.getResponseBody().write(AnswerJson.formatAnswer(answer));
     }
   }
+
+
+ private Plan createAmendment(PlanId id, byte[] body) {
+ PlanReader reader = new PlanReader(client.getAirspace().getConfig());
+ AmendCall call = JsonInput.parseDocument(body, input -> AmendCall.readCall(input, reader));
+ PlanAnswer version = client.readPlan(id);
+ return Amendments.applyRequest(call.request(), id, version.plan(), version.filedAt(), client.getAirspace());
+ }
 }

@@ -23,19 +23,17 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A suspended operator can bring a flight in the air to its end, and do nothing else. */
-class SuspendedFlightClusterTest extends AbstractSplitFlightTest {
+class SuspendedFlightClusterTest extends AbstractFlightClusterTest {
   @Test
-  void landsSplitFlightEarlyAndDeclaresOverstay() throws IOException {
-    List<Plan> parts = createParts(20, -60, 2, false);
-    assertThat(runSubmit(parts).exitCode()).isZero();
-    String operator = suspendOperator(parts.getFirst());
+  void landsFlightEarlyAndDeclaresOverstay() throws IOException {
+    Plan survey = createSurvey(20, -60); clients.submitPlan(survey);String operator = suspendOperator(survey);
 
     assertThat(cluster.runAs(operator, "flights").output()).contains("survey");
     CommandResult release =
         cluster.runAs(
             operator,
             "amend",
-            authority.computePlanId(parts.getFirst()).toString(),
+            authority.computePlanId(survey).toString(),
             "--release-after=+5m");
     CommandResult declaration =
         cluster.runAs(operator, "declare", "--reference=survey", "--at=20,-100");
@@ -48,15 +46,15 @@ class SuspendedFlightClusterTest extends AbstractSplitFlightTest {
 
   @Test
   void addsAirspaceOnlyWithinExit() throws Exception {
-    Plan part = createParts(21, -60, 1, false).getFirst();
-    Reservation area = part.reservations().getFirst();
+    Plan survey = createSurvey(21, -60);
+    Reservation area = survey.reservations().getFirst();
     long cell = area.cells().getCell(0);
     Plan flight =
-        part.withEffects(
+        survey.withEffects(
             List.of(new Reservation(CellSet.of(cell), 1, area.window())), List.of(), List.of());
     PlanId id = clients.submitPlan(flight).id();
     PlanId laterId =
-        clients.submitPlan(shortenPart(createParts(21, 7200, 1, false).getFirst())).id();
+        clients.submitPlan(shortenFlight(createSurvey(21, 7200))).id();
     SkywayClient client = clients.getClient(suspendOperator(flight));
     Amendments amendments = client.prepareAmendments(id);
     long nowSeconds = client.readServiceTime().getEpochSecond();
@@ -106,12 +104,12 @@ class SuspendedFlightClusterTest extends AbstractSplitFlightTest {
 
   @Test
   void exitIgnoresFreezesOfOtherLayersAndDisconnectedAreas() throws Exception {
-    Plan part = createParts(22, -60, 1, false).getFirst();
-    Reservation area = part.reservations().getFirst();
+    Plan survey = createSurvey(22, -60);
+    Reservation area = survey.reservations().getFirst();
     long cell = Cells.H3.latLngToCell(22, -100, 9);
     CellSet distantCells = CellSet.of(Cells.H3.latLngToCell(22.3, -100, 9));
     Plan flight =
-        part.withEffects(
+        survey.withEffects(
             List.of(new Reservation(CellSet.of(cell), 1, area.window())), List.of(), List.of());
     PlanId id = clients.submitPlan(flight).id();
     SkywayClient client = clients.getClient(suspendOperator(flight));
@@ -125,20 +123,20 @@ class SuspendedFlightClusterTest extends AbstractSplitFlightTest {
         amendments.leaveFreeze(
             "distant", exit, List.of(new Reservation(distantCells, 0b10, window)));
 
-    freezeLayers(part, CellSet.of(cell), 0b1000, window);
+    freezeLayers(survey, CellSet.of(cell), 0b1000, window);
     assertThatThrownBy(() -> client.submitPlan(nearExit)).hasMessageContaining("is suspended");
 
-    freezeLayers(part, CellSet.of(cell), 1, window);
-    freezeLayers(part, distantCells, 1, window);
+    freezeLayers(survey, CellSet.of(cell), 1, window);
+    freezeLayers(survey, distantCells, 1, window);
     assertThatThrownBy(() -> client.submitPlan(distantExit)).hasMessageContaining("is suspended");
     PlanId exitId = client.submitPlan(nearExit).id();
     assertThat(authority.readPlan(id).current()).isEqualTo(exitId);
   }
 
-  private void freezeLayers(Plan part, CellSet cells, long layerMask, Window window) {
+  private void freezeLayers(Plan survey, CellSet cells, long layerMask, Window window) {
     Constraint freeze = new Constraint.Freeze(Constraint.Terms.of(window), cells, layerMask);
     clients.submitPlan(
-        createObstacle(part, false).withEffects(List.of(), List.of(freeze), List.of()));
+        createObstacle(survey, false).withEffects(List.of(), List.of(freeze), List.of()));
   }
 
   private String suspendOperator(Plan flight) throws IOException {

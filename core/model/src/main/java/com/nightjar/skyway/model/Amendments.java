@@ -1,56 +1,76 @@
 package com.nightjar.skyway.model;
 
-import java.time.Duration;
-import java.time.Instant;
-import java.util.ArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.Collections;
-import java.util.Comparator;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-
+import java.util.stream.Stream;
+import java.time.Duration;
+import java.util.Set;
 /**
- * Builds the plans that change a flight. Each keeps the flight's operator, units, noise, emergency
- * status, exit and constraints, and omits the slots that have passed.
+ * Builds the plans that change one version of a flight. Each keeps the flight's operator, units,
+ * noise, emergency status, exit and constraints, and omits the slots that have passed.
+ *
+ * <p>A plan is a pure function of the version and the request, and that function must never change:
+ * a resent request would get another id, and its client would apply the change a second time.
  */
 public final class Amendments {
-  private static final long PLACEHOLDER_NANOS = 1000;
+  /** How far {@code as_of} may be ahead of the clock of the node that checks it. */
+  private static final Duration MAX_CLOCK_LEAD = Duration.ofSeconds(2);
 
   private final PlanId flightId;
   private final Plan flight;
-  private final long currentSlotStartNanos;
-  private final long nowNanos;
-  private final int noiseDb;
-  private final Supplier<List<Reservation>> readRoute;
+  private final Instant asOf;
+  private final long asOfNanos;
+  private final Window currentSlot;
+  private final Airspace airspace;
+  private final Route route;
 
-  /** Prepares changes of {@code flight} at the time {@code now}. */
-  public Amendments(PlanId flightId, Plan flight, Instant now, Airspace airspace) {
-    this(flightId, flight, now, airspace, flight::reservations);
+  /** The reservations of a flight with the passed ones. See {@link Amendment#startsInAir}. */
+  private record Route(List<Reservation> reservations, boolean startsInAir) {
+    long getStartNanos() {
+      return Collections.min(reservations).window().startNanos();
+    }
   }
 
-  /**
-   * {@code readRoute} gives the flight's reservations with the passed ones that its amendments
-   * omitted.
-   */
-  public Amendments(
-      PlanId flightId,
-      Plan flight,
-      Instant now,
-      Airspace airspace,
-      Supplier<List<Reservation>> readRoute) {
-    this.readRoute = readRoute;
+  /** Prepares changes at the time {@code asOf} of {@code flight}, which was filed at {@code filedAt}. */
+  public Amendments(PlanId flightId, Plan flight, Instant filedAt, Instant asOf, Airspace airspace) {
+    if (flight.reservations().isEmpty()) {
+      throw RequestException.createInvalid("plan %s has no reservations, expected a flight", flightId);
+    }
+    if (!flight.options().annotations().flightParts().isEmpty()) {
+      throw RequestException.createInvalid(
+          "plan %s has flight_parts, expected a whole flight; run 'skyway merge-parts' first", flightId);
+    }
     this.flightId = flightId;
     this.flight = flight;
-    nowNanos = Instant.EPOCH.until(now).toNanos();
-    // Under the current rules, an absent level would count as the default.
-    noiseDb = flight.getCountedNoiseDb(airspace) == Noise.SILENT ? 0 : flight.noiseDb();
-    currentSlotStartNanos = airspace.getSlotStartNanos(airspace.getStartSlot(now.getEpochSecond()));
+    this.asOf = asOf;
+    this.airspace = airspace;
+    asOfNanos = getUnixNanos(asOf);
+    currentSlot = airspace.alignWindow(new Window(asOfNanos, asOfNanos + 1));
+    route = restoreRoute(flight, filedAt, airspace);
+  }
+
+  private static Route restoreRoute(Plan flight, Instant filedAt, Airspace airspace) {
+    // A client may have copied the field into a plan with other reservations.
+    if (flight.options().amendment() instanceof Amendment amendment
+        && Set.copyOf(flight.reservations()).containsAll(
+            clipReservations(amendment.passedRoute(), airspace.alignWindow(Window.createOpenEnded(amendment.asOfNanos()))))) {
+      return new Route(Amendment.listRoute(flight), amendment.startsInAir());
+    }
+    boolean isAmendment = !flight.replaces().stream().allMatch(flight.options()::sparesTarget);
+    long startSlot = airspace.getStartSlot(Objects.requireNonNull(flight.findFlightWindow()));
+    return new Route(flight.reservations(), isAmendment && startSlot <= airspace.getStartSlot(filedAt.getEpochSecond()));
+  }
+
+  /** Checks that {@code plan} omits no slot as passed that has not ended at {@code nowNanos}. */
+  public static void validateAsOf(Plan plan, long nowNanos) {
+    if (plan.options().amendment() instanceof Amendment amendment && amendment.asOfNanos() > nowNanos + MAX_CLOCK_LEAD.toNanos()) {
+      throw RequestException.createInvalid("as_of is %s, expected no later time than the service time %s",
+          PlanValidator.formatTime(amendment.asOfNanos()), PlanValidator.formatTime(nowNanos));
+    }
   }
 
   /** Returns the parts of {@code reservations} that lie in {@code window}. */
@@ -80,301 +100,121 @@ public final class Amendments {
             : airspace.getSlotStartNanos(getSlot(replacement.getFiledMicros(), airspace) + 1));
   }
 
-  /**
-   * Returns the reservations of {@code amendment} with the part of {@code targetRoute} that it
-   * omits as passed.
-   *
-   * @param statedShiftNanos by how much its total shift exceeds its target's, if it states one
-   */
-  public static List<Reservation> restoreRoute(
-      Plan amendment,
-      Instant filedAt,
-      List<Reservation> targetRoute,
-      @Nullable Long statedShiftNanos) {
-    List<Reservation> statedRoute =
-        shiftReservations(targetRoute, Objects.requireNonNullElse(statedShiftNanos, 0L));
-    if (isPlaceholder(amendment)) {
-      return statedRoute;
-    }
-    Window window = Objects.requireNonNull(amendment.findFlightWindow());
-    boolean hasStarted = hasStarted(amendment, filedAt);
-    Window remainder =
-        hasStarted ? window : new Window(Instant.EPOCH.until(filedAt).toNanos(), window.endNanos());
-    Predicate<List<Reservation>> matchesAmendment =
-        route -> hasEqualRemainder(route, amendment.reservations(), remainder);
-    long endChangeNanos = window.endNanos() - getEndNanos(targetRoute);
-    // An amendment that keeps the end only records the total of an earlier shift.
-    if (endChangeNanos == 0 && matchesAmendment.test(targetRoute)) {
-      return targetRoute;
-    }
-    if (statedShiftNanos != null && matchesAmendment.test(statedRoute)) {
-      return clipReservations(statedRoute, new Window(0, window.endNanos()));
-    }
-    List<Reservation> shiftedRoute = shiftReservations(targetRoute, endChangeNanos);
-    Window past = new Window(0, window.startNanos());
-    if (!matchesAmendment.test(shiftedRoute)) {
-      List<Reservation> passed = hasStarted ? clipReservations(statedRoute, past) : List.of();
-      return mergeReservations(amendment.reservations(), passed);
-    }
-    // In the last leg a shift equals a change of the end, so the route has the past of both.
-    return mayOnlyChangeEnd(amendment, filedAt, statedRoute)
-        ? mergeReservations(
-            shiftedRoute, clipReservations(extendRoute(statedRoute, window.endNanos()), past))
-        : shiftedRoute;
+
+  /** Returns the plan that {@code request} makes of {@code flight}. */
+  public static Plan applyRequest(AmendRequest request, PlanId flightId, Plan flight, Instant filedAt, Airspace airspace) {
+    return new Amendments(flightId, flight, filedAt, request.asOf(), airspace)
+        .applyChange(Objects.requireNonNullElse(request.reference(), flight.reference()), request.change(), request.exit());
   }
 
-  /**
-   * Returns whether {@code amendment} omits passed slots, and may extend or shorten {@code
-   * targetRoute} without moving it.
-   */
-  public static boolean mayOnlyChangeEnd(
-      Plan amendment, Instant filedAt, List<Reservation> targetRoute) {
-    Window window = Objects.requireNonNull(amendment.findFlightWindow());
-    long commonEndNanos = Math.min(getEndNanos(targetRoute), window.endNanos());
-    return hasStarted(amendment, filedAt)
-        && hasEqualRemainder(
-            extendRoute(targetRoute, window.endNanos()),
-            amendment.reservations(),
-            commonEndNanos > window.startNanos()
-                ? new Window(window.startNanos(), commonEndNanos)
-                : window);
-  }
-
-  /** Compares two routes within {@code remainder}, however each divides a leg in time. */
-  public static boolean hasEqualRemainder(
-      List<Reservation> route, List<Reservation> otherRoute, Window remainder) {
-    return normalizeRemainder(route, remainder).equals(normalizeRemainder(otherRoute, remainder));
-  }
-
-  private static Set<Reservation> normalizeRemainder(List<Reservation> route, Window remainder) {
-    return Set.copyOf(
-        mergeReservations(
-            List.of(),
-            clipReservations(route, remainder).stream()
-                .sorted(Comparator.comparingLong(reservation -> reservation.window().startNanos()))
-                .toList()));
-  }
-
-  /** Makes the last reservations of {@code route} end no earlier than {@code endNanos}. */
-  private static List<Reservation> extendRoute(List<Reservation> route, long endNanos) {
-    long routeEndNanos = getEndNanos(route);
-    return route.stream()
-        .map(reservation ->
-            reservation.window().endNanos() == routeEndNanos
-                ? extendReservation(reservation, reservation.window().startNanos(), endNanos)
-                : reservation)
-        .toList();
-  }
-
-  /** Each of {@code additions} extends an adjoining reservation of its cells, if there is one. */
-  private static List<Reservation> mergeReservations(
-      List<Reservation> route, List<Reservation> additions) {
-    List<Reservation> merged = new ArrayList<>(route);
-    for (Reservation addition : additions) {
-      Window window = addition.window();
-      IntStream.range(0, merged.size())
-          .filter(index -> adjoinsReservation(merged.get(index), addition))
-          .findFirst()
-          .ifPresentOrElse(
-              index ->
-                  merged.set(
-                      index,
-                      extendReservation(merged.get(index), window.startNanos(), window.endNanos())),
-              () -> merged.add(addition));
-    }
-    return List.copyOf(merged);
-  }
-
-  private static boolean adjoinsReservation(Reservation reservation, Reservation other) {
-    return reservation.window().startNanos() <= other.window().endNanos()
-        && other.window().startNanos() <= reservation.window().endNanos()
-        && reservation.layerMask() == other.layerMask()
-        && reservation.cells().equals(other.cells());
-  }
-
-  private static Reservation extendReservation(
-      Reservation reservation, long startNanos, long endNanos) {
-    return new Reservation(
-        reservation.cells(),
-        reservation.layerMask(),
-        new Window(
-            Math.min(reservation.window().startNanos(), startNanos),
-            Math.max(reservation.window().endNanos(), endNanos)));
-  }
-
-  /** Allows for a filer's clock that is up to 1 s ahead of {@code time}. */
-  public static boolean hasStarted(Plan plan, Instant time) {
-    return plan.findFlightWindow() instanceof Window window
-        && window.getStartSeconds() <= time.getEpochSecond() + 1;
-  }
-
-  /**
-   * Returns whether {@code plan} stands for a part that was shifted wholly into the past. Unlike a
-   * cancellation, it can be amended when a delay brings the part back.
-   */
-  public static boolean isPlaceholder(Plan plan) {
-    return plan.options().annotations().totalShiftNanos() != null
-        && plan.findFlightWindow() instanceof Window window
-        && window.endNanos() - window.startNanos() == PLACEHOLDER_NANOS;
-  }
-
-  /**
-   * Returns the total shift that {@code plan} states or inherits.
-   *
-   * @param findTarget gives the flight that a plan amends, or null
-   */
-  public static long resolveTotalShiftNanos(Plan plan, Function<Plan, @Nullable Plan> findTarget) {
-    for (Plan version = plan; version != null; version = findTarget.apply(version)) {
-      if (version.options().annotations().totalShiftNanos() instanceof Long shiftNanos) {
-        return shiftNanos;
-      }
-    }
-    return 0;
-  }
-
-  /** Returns {@code plan} with another {@link PlanAnnotations#totalShiftNanos}. */
-  public static Plan annotateTotalShift(Plan plan, @Nullable Long totalShiftNanos) {
-    return plan.withAnnotations(plan.options().annotations().withTotalShift(totalShiftNanos));
-  }
-
-  private static long getEndNanos(List<Reservation> route) {
-    return route.stream()
-        .mapToLong(reservation -> reservation.window().endNanos())
-        .max()
-        .orElseThrow();
-  }
-
-  private static List<Reservation> shiftReservations(
-      List<Reservation> reservations, long shiftNanos) {
-    return reservations.stream()
-        .map(reservation ->
-            new Reservation(
-                reservation.cells(),
-                reservation.layerMask(),
-                reservation.window().shiftWindow(shiftNanos)))
-        .toList();
-  }
-
-  /** Returns the end of the flight, or of the part for which it is a placeholder. */
-  public long readEndNanos() {
-    return getEndNanos(isPlaceholder(flight) ? readRoute.get() : flight.reservations());
-  }
-
-  /** Returns the start of the flight, including the passed slots that its amendments omitted. */
-  public long readStartNanos() {
-    return readRoute.get().stream()
-        .mapToLong(reservation -> reservation.window().startNanos())
-        .min()
-        .orElseThrow();
-  }
-
-  /**
-   * Returns the amendment that moves the flight and its constraints by {@code shift}, which may be
-   * negative. Of a split flight it moves this part, relative to the others.
-   */
+  /** Returns the amendment that moves the flight and its constraints by whole seconds. */
   public Plan shiftFlight(String reference, Duration shift) {
-    Plan amendment = createShift(reference, shift);
-    if (amendment.reservations().isEmpty()) {
-      throw createEndedError(flightId, shift);
+    if (shift.toNanosPart() != 0) {
+      throw RequestException.createInvalid("shift is %s, expected whole seconds", shift);
     }
-    return annotateTotalShift(amendment, null);
+    return applyChange(reference, new AmendRequest.Shift(shift.toSeconds()), null);
   }
 
-  public static RequestException createEndedError(PlanId flightId, Duration shift) {
-    return RequestException.createInvalid(
-        "flight %s has wholly ended after a shift of %s", flightId, shift);
-  }
-
-  /**
-   * Returns the amendment of one part in a shift of its whole flight, which is a placeholder if the
-   * part has then ended.
-   */
-  public Plan shiftPart(String reference, long shiftNanos, long totalShiftNanos) {
-    Plan amendment =
-        annotateTotalShift(createShift(reference, Duration.ofNanos(shiftNanos)), totalShiftNanos);
-    if (amendment.findFlightWindow() instanceof Window window && window.endNanos() > nowNanos) {
-      return amendment;
-    }
-    Reservation first = Collections.min(flight.reservations());
-    long startNanos = first.window().startNanos();
-    Reservation placeholder =
-        new Reservation(
-            CellSet.of(first.cells().getCell(0)),
-            Long.lowestOneBit(first.layerMask()),
-            new Window(startNanos, startNanos + PLACEHOLDER_NANOS));
-    return amendment.withEffects(
-        List.of(placeholder), amendment.constraints(), amendment.replaces());
-  }
-
-  /** A constraint that is in force stays so until its shifted end. */
-  private Constraint shiftConstraint(Constraint constraint, long shiftNanos) {
-    Window shifted = constraint.window().shiftWindow(shiftNanos);
-    return constraint.withWindow(
-        constraint.window().startNanos() <= nowNanos && shiftNanos > 0
-            ? new Window(constraint.window().startNanos(), shifted.endNanos())
-            : shifted);
-  }
-
-  private Plan createShift(String reference, Duration shift) {
-    // A delay moves passed reservations into the present.
-    List<Reservation> route =
-        shift.isPositive() || isPlaceholder(flight) ? readRoute.get() : flight.reservations();
-    Plan amendment =
-        createAmendment(
-            reference,
-            shiftReservations(route, shift.toNanos()),
-            flight.constraints().stream()
-                .map(constraint -> shiftConstraint(constraint, shift.toNanos()))
-                .toList(),
-            flight.options().exit());
-    // The flight's first part may or may not be shifted too, so the earlier start holds.
-    PlanAnnotations annotations = amendment.options().annotations();
-    return shift.isNegative() && annotations.flightStartNanos() instanceof Long startNanos
-        ? amendment.withAnnotations(
-            annotations.withFlightStart(Math.max(0, startNanos + shift.toNanos())))
-        : amendment;
-  }
-
-  /**
-   * Returns the plan that frees everything from {@code end} on: a cancellation if nothing is left.
-   */
+  /** Returns the plan that frees everything from {@code end} on: a cancellation if nothing is left. */
   public Plan releaseRemainder(String reference, Instant end) {
-    long endNanos = Instant.EPOCH.until(end).toNanos();
-    return replaceReservations(
-        reference, clipReservations(flight.reservations(), new Window(0, endNanos)));
+    return applyChange(reference, new AmendRequest.Release(end), null);
   }
 
   /** Returns the amendment that leaves the freezes over {@code exit} by {@code reservations}. */
   public Plan leaveFreeze(String reference, FreezeExit exit, List<Reservation> reservations) {
-    return createAmendment(reference, reservations, flight.constraints(), exit);
+    return applyChange(reference, new AmendRequest.Diversion(reservations, /* startsInAir= */ false), exit);
   }
 
   /** Returns the amendment that reserves {@code reservations} instead. */
   public Plan replaceReservations(String reference, List<Reservation> reservations) {
-    return createAmendment(reference, reservations, flight.constraints(), flight.options().exit());
+    return applyChange(reference, new AmendRequest.Diversion(reservations, /* startsInAir= */ false), null);
   }
 
-  private Plan createAmendment(
-      String reference,
-      List<Reservation> reservations,
-      List<Constraint> constraints,
-      @Nullable FreezeExit exit) {
-    Window remainder = Window.createOpenEnded(currentSlotStartNanos);
+  private Plan applyChange(String reference, AmendRequest.Change change, @Nullable FreezeExit exit) {
+    Route newRoute = switch (change) {
+      case AmendRequest.Shift shift -> shiftRoute(shift.seconds());
+      case AmendRequest.Release release ->
+          new Route(clipReservations(route.reservations(), new Window(0, getUnixNanos(release.after()))), route.startsInAir());
+      case AmendRequest.Diversion diversion -> divertRoute(diversion);
+    };
+    List<Constraint> constraints = change instanceof AmendRequest.Shift shift
+        ? flight.constraints().stream().map(constraint -> shiftConstraint(constraint, shift.seconds())).toList()
+        : flight.constraints();
+    List<Reservation> remainder = clipReservations(newRoute.reservations(), Window.createOpenEnded(currentSlot.startNanos()));
+    Amendment amendment = new Amendment(
+        asOfNanos,
+        change instanceof AmendRequest.Shift shift ? shift.seconds() : null,
+        change instanceof AmendRequest.Release release ? getUnixNanos(release.after()) : null,
+        newRoute.startsInAir(),
+        // A plan without reservations is not as private as a flight, so it shows no route.
+        remainder.isEmpty() ? List.of()
+            : newRoute.reservations().stream().filter(reservation -> reservation.window().startNanos() < currentSlot.startNanos()).toList());
     return new Plan(
-            flight.operator(),
-            reference,
-            flight.units(),
-            noiseDb,
-            flight.isEmergency(),
-            clipReservations(reservations, remainder),
-            clipConstraints(constraints, currentSlotStartNanos),
-            List.of(flightId),
-            new Plan.Options(RuleVersion.CURRENT, exit, null, false))
-        .withAnnotations(
-            PlanAnnotations.NONE
-                .withTotalShift(flight.options().annotations().totalShiftNanos())
-                .withFlightParts(FlightParts.listPartIds(flightId, flight))
-                .withFlightStart(flight.options().annotations().flightStartNanos()));
+        flight.operator(),
+        reference,
+        flight.units(),
+        // Under the current rules, an absent level would count as the default.
+        flight.getCountedNoiseDb(airspace) == Noise.SILENT ? 0 : flight.noiseDb(),
+        flight.isEmergency(),
+        remainder,
+        clipConstraints(constraints, currentSlot.startNanos()),
+        List.of(flightId),
+        new Plan.Options(RuleVersion.CURRENT, remainder.isEmpty() ? null : selectExit(exit), null, false).withAmendment(amendment));
+  }
+
+  private @Nullable FreezeExit selectExit(@Nullable FreezeExit stated) {
+    return stated == null && flight.options().exit() instanceof FreezeExit earlier && asOfNanos < earlier.getExpiryNanos(airspace)
+        ? earlier.withCurrent(null) : stated;
+  }
+
+  private Route shiftRoute(long shiftSeconds) {
+    Route shifted = new Route(route.reservations().stream()
+        .map(reservation -> new Reservation(reservation.cells(), reservation.layerMask(), reservation.window().shiftWindow(shiftSeconds * Window.NANOS_PER_SECOND)))
+        .toList(), route.startsInAir());
+    if (!endsAfterAsOf(shifted.reservations())) {
+      throw RequestException.createInvalid("flight %s has wholly ended after a shift of %d s", flightId, shiftSeconds);
+    }
+    if (route.startsInAir() && shiftSeconds > 0 && shifted.getStartNanos() > asOfNanos) {
+      throw RequestException.createInvalid(
+          "shift_seconds is %d, but the route of flight %s begins in the air at %s, so the aircraft would hold no airspace until %s; divert it instead",
+          shiftSeconds, flightId, PlanValidator.formatTime(route.getStartNanos()), PlanValidator.formatTime(shifted.getStartNanos()));
+    }
+    return shifted;
+  }
+
+  private Route divertRoute(AmendRequest.Diversion diversion) {
+    List<Reservation> reservations = diversion.reservations();
+    PlanValidator.validateReservations(reservations, airspace);
+    if (!endsAfterAsOf(reservations)) {
+      throw RequestException.createInvalid("the new route reserves nothing after %s; to end the flight, release it", asOf);
+    }
+    long startNanos = Collections.min(reservations).window().startNanos();
+    boolean hasStarted = route.startsInAir() || route.getStartNanos() <= asOfNanos;
+    if (!diversion.startsInAir()) {
+      boolean omitsTakeOff = route.startsInAir() || startNanos > route.getStartNanos();
+      return new Route(reservations, hasStarted && omitsTakeOff && startNanos < currentSlot.endNanos());
+    }
+    Window held = airspace.alignWindow(Objects.requireNonNull(flight.findFlightWindow()));
+    if (startNanos > Math.max(held.endNanos(), currentSlot.endNanos() - 1) || (!hasStarted && startNanos <= route.getStartNanos())) {
+      throw RequestException.createInvalid(
+          "starts_in_air is true and the new route begins at %s, expected a time during flight %s, from %s to %s",
+          PlanValidator.formatTime(startNanos), flightId, PlanValidator.formatTime(route.getStartNanos()), PlanValidator.formatTime(held.endNanos()));
+    }
+    List<Reservation> retained = clipReservations(flight.reservations(), new Window(currentSlot.startNanos(), startNanos));
+    return new Route(Stream.concat(retained.stream(), reservations.stream()).toList(), hasStarted);
+  }
+
+  private boolean endsAfterAsOf(List<Reservation> reservations) {
+    return reservations.stream().anyMatch(reservation -> reservation.window().endNanos() > asOfNanos);
+  }
+
+  /** A constraint that is in force stays so until its shifted end. */
+  private Constraint shiftConstraint(Constraint constraint, long shiftSeconds) {
+    Window window = constraint.window();
+    Window shifted = window.shiftWindow(shiftSeconds * Window.NANOS_PER_SECOND);
+    PlanValidator.requireRange("the Unix time of a shifted constraint",
+        shifted.isOpenEnded() ? shifted.getStartSeconds() : shifted.getEndSeconds(), 0, Window.MAX_UNIX_SECONDS - 1);
+    return constraint.withWindow(window.startNanos() <= asOfNanos && shiftSeconds > 0 ? new Window(window.startNanos(), shifted.endNanos()) : shifted);
   }
 
   /** Returns the parts of {@code constraints} from {@code startNanos} on. */
@@ -394,5 +234,10 @@ public final class Amendments {
 
   private static long getSlot(long unixMicros, Airspace airspace) {
     return airspace.getStartSlot(TimeUnit.MICROSECONDS.toSeconds(unixMicros));
+  }
+
+
+  private static long getUnixNanos(Instant time) {
+    return Instant.EPOCH.until(time).toNanos();
   }
 }

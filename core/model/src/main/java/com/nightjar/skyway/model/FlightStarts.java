@@ -26,12 +26,12 @@ public final class FlightStarts {
   /** The search for one flight. */
   private static final class Search {
     final String operator;
-    final boolean countsStatedStarts;
+    
     long startNanos;
     int targetCount;
 
-    Search(String operator, boolean countsStatedStarts, long startNanos) {
-      this.countsStatedStarts = countsStatedStarts;
+    Search(String operator,  long startNanos) {
+      
       this.operator = operator;
       this.startNanos = startNanos;
     }
@@ -54,21 +54,7 @@ public final class FlightStarts {
   }
 
   public void addFlight(PlanId id, Plan plan, long filedMicros) {
-    addFlight(id, plan, filedMicros, null);
-  }
-
-  /**
-   * {@code verifiedStartNanos}, the start of the flight's other parts, overrides every stated one.
-   */
-  public void addFlight(PlanId id, Plan plan, long filedMicros, @Nullable Long verifiedStartNanos) {
-    Long startNanos = findPlanStartNanos(plan, verifiedStartNanos == null);
-    if (startNanos != null) {
-      Search search =
-          new Search(
-              plan.operator(),
-              verifiedStartNanos == null,
-              Math.min(startNanos, Objects.requireNonNullElse(verifiedStartNanos, startNanos)));
-      searchById.put(id, search);
+    if (plan.findFlightStartNanos() instanceof Long startNanos) { Search search = new Search(plan.operator(), startNanos);searchById.put(id, search);
       enqueueTargets(search, plan, filedMicros);
     }
   }
@@ -86,13 +72,13 @@ public final class FlightStarts {
   public void addTarget(Plan plan, long filedMicros) {
     Target target = unreadTargets.removeFirst();
     Search search = target.search();
-    Long startNanos = findPlanStartNanos(plan, search.countsStatedStarts);
+    Long startNanos = plan.findFlightStartNanos();
     if (startNanos == null || !plan.operator().equals(search.operator)) {
       return;
     }
     // An amendment of a later part does not move the first part of its flight.
     if (getClearanceNanos(startNanos) <= target.replacedNanos()
-        || (search.countsStatedStarts && plan.options().annotations().flightStartNanos() != null)) {
+        || plan.options().annotations().flightStartNanos() != null) {
       search.startNanos = Math.min(search.startNanos, startNanos);
     }
     enqueueTargets(search, plan, filedMicros);
@@ -124,8 +110,5 @@ public final class FlightStarts {
     }
   }
 
-  private static @Nullable Long findPlanStartNanos(Plan plan, boolean countsStatedStart) {
-    return (countsStatedStart ? plan : plan.withAnnotations(PlanAnnotations.NONE))
-        .findFlightStartNanos();
-  }
+
 }

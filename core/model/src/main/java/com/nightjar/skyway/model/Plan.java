@@ -214,7 +214,10 @@ public record Plan(
         newOptions);
   }
 
-  public Plan withAnnotations(PlanAnnotations newAnnotations) {
+  /** Returns the plan without the annotations that only saved plans of format 3 may have. */
+ public Plan omitObsoleteAnnotations() { return withAnnotations(options.annotations().omitObsoleteFields()); }
+
+ public Plan withAnnotations(PlanAnnotations newAnnotations) {
     return withOptions(options.withAnnotations(newAnnotations));
   }
 

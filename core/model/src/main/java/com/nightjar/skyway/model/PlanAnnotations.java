@@ -7,19 +7,19 @@ import org.jspecify.annotations.Nullable;
  * What a plan's filer or receiving node records with it. The id omits it, so all copies of a plan
  * find the annotations of the copy that was saved. Concurrent filers agree through that.
  *
+ * <p>Only saved plans of format 3 have {@code flightStartNanos}, {@code flightParts}, {@code
+ * exitFreezeWindows}, {@code totalShiftNanos} and {@code extendedParts}, which keep their effects.
+ *
  * @param flightStartNanos the start of the flight of which the plan is a later part
- * @param flightParts the ids of all parts of the plan's split flight, as its file has them
+ * @param flightParts the ids of all parts of the plan's split flight
  * @param retryShiftSeconds by how much the flight is shifted next if the plan is not admitted, or 0
  *     if it is not filed again. No request can set it
  * @param preemptionTargets the flights that an emergency replaces next if the plan is excluded
- * @param exitFreezeWindows the plan's exit also passes the freezes with one of these windows. The
- *     receiving node sets them
+ * @param exitFreezeWindows the plan's exit also passes the freezes with one of these windows
  * @param isSilent whether the plan states 0 dB and amends a silent flight, and so adds no noise.
  *     The receiving node sets it. No rule reads any annotation but these two
- * @param totalShiftNanos the sum of the shifts of the whole flight that this part has had, or null
- *     if it is that of its target
- * @param extendedParts those of {@code flightParts} whose saved copies may not name this plan. The
- *     receiving node sets them, and the plan also touches their home zones
+ * @param totalShiftNanos the sum of the shifts that this part has had
+ * @param extendedParts those of {@code flightParts} whose home zones the plan also touches
  * @param originalId the id of the first version, or null if this is it. See {@link OriginalIds}
  */
 public record PlanAnnotations(
@@ -36,7 +36,16 @@ public record PlanAnnotations(
       new PlanAnnotations(
           null, List.of(), null, List.of(), List.of(), false, null, List.of(), null);
 
-  public PlanAnnotations withFlightStart(@Nullable Long startNanos) {
+  public boolean hasObsoleteFields() {
+ return flightStartNanos != null || !exitFreezeWindows.isEmpty() || totalShiftNanos != null || !extendedParts.isEmpty();
+ }
+
+ /** Keeps {@link #flightParts}, so that a new part is refused instead of taken for a whole flight. */
+ PlanAnnotations omitObsoleteFields() {
+ return withFlightStart(null).withExitFreezeWindows(List.of()).withTotalShift(null).withExtendedParts(List.of());
+ }
+
+ public PlanAnnotations withFlightStart(@Nullable Long startNanos) {
     return new PlanAnnotations(
         startNanos,
         flightParts,

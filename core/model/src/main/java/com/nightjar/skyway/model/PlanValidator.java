@@ -9,7 +9,7 @@ public final class PlanValidator {
   public static final int MAX_LABEL_LENGTH = 128;
   public static final int MAX_REASON_LENGTH = 512;
   public static final int MAX_UNITS = 1000;
-  public static final int MAX_TRIPLE_COUNT = PlanSize.MAX_TRIPLE_COUNT;
+  
 
   public static final int MAX_CONSTRAINT_COUNT = 64;
 
@@ -278,9 +278,7 @@ public final class PlanValidator {
     requireRange("constraints.at_least", constraint.atLeast(), 1, names.size());
   }
 
-  public static boolean exceedsTripleLimit(List<Reservation> reservations, Airspace airspace) {
-    return PlanSize.findExcess(reservations, List.of(), airspace) != null;
-  }
+
 
   static Instant formatTime(long unixNanos) {
     return Instant.EPOCH.plusNanos(unixNanos);

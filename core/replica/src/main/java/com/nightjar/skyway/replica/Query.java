@@ -134,13 +134,10 @@ public sealed interface Query<T> {
    * The verdict that a plan would get now. Nothing is saved.
    *
    * @param zones {@link Zones#listPlanZones}, or empty to ask every partition
-   * @param verifiedStarts see {@link Submission#verifiedStarts}. No partition gets them
    */
-  record DryRun(EncodedPlan plan, List<Integer> zones, Map<PlanId, Long> verifiedStarts)
+  record DryRun(EncodedPlan plan, List<Integer> zones)
       implements Query<Verdict> {
-    public DryRun(EncodedPlan plan, List<Integer> zones) {
-      this(plan, zones, Map.of());
-    }
+    
 
     public DryRun(EncodedPlan plan) {
       this(plan, List.of());

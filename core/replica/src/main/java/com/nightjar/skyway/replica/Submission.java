@@ -30,8 +30,6 @@ import org.jspecify.annotations.Nullable;
  *     acknowledgement without a verdict
  * @param authorizedVersion the version of the configuration that authorized the request, or {@link
  *     #ANY_VERSION}
- * @param verifiedStarts for targets whose other parts were read, the earliest start of those in
- *     nanoseconds, which overrides a stated {@code flight_start}
  */
 @SuppressWarnings("ArrayRecordComponent") // Nobody modifies or compares the array.
 public record Submission(
@@ -48,8 +46,7 @@ public record Submission(
     boolean mayReplaceAnyPlan,
     long until,
     long authorizedVersion,
-    boolean mayReplaceConstraints,
-    Map<PlanId, Long> verifiedStarts) {
+    boolean mayReplaceConstraints) {
   /** The request needs no authorization. */
   public static final long ANY_VERSION = Long.MAX_VALUE;
 
@@ -75,25 +72,22 @@ public record Submission(
         mayReplaceAnyPlan,
         Long.MAX_VALUE,
         ANY_VERSION,
-        /* mayReplaceConstraints= */ true,
-        Map.of());
+        /* mayReplaceConstraints= */ true);
   }
 
   public Submission withUntil(long newUntil) {
-    return withLimits(newUntil, authorizedVersion, mayReplaceConstraints, verifiedStarts);
+    return withLimits(newUntil, authorizedVersion, mayReplaceConstraints);
   }
 
   public Submission withAuthorizedVersion(long version) {
-    return withLimits(until, version, mayReplaceConstraints, verifiedStarts);
+    return withLimits(until, version, mayReplaceConstraints);
   }
 
   public Submission withConstraintScope(boolean hasScope) {
-    return withLimits(until, authorizedVersion, hasScope, verifiedStarts);
+    return withLimits(until, authorizedVersion, hasScope);
   }
 
-  public Submission withVerifiedStarts(Map<PlanId, Long> starts) {
-    return withLimits(until, authorizedVersion, mayReplaceConstraints, starts);
-  }
+
 
   /** Replacing a plan needs the scope that filing it does. */
   public static boolean needsConstraintScope(DecidedPlan target) {
@@ -118,16 +112,15 @@ public record Submission(
             mayReplaceAnyPlan,
             until,
             authorizedVersion,
-            mayReplaceConstraints,
-            verifiedStarts);
+            mayReplaceConstraints);
   }
 
   private Submission withLimits(
-      long newUntil, long version, boolean hasConstraintScope, Map<PlanId, Long> starts) {
+      long newUntil, long version, boolean hasConstraintScope) {
     return newUntil == until
             && version == authorizedVersion
             && hasConstraintScope == mayReplaceConstraints
-            && starts.equals(verifiedStarts)
+            
         ? this
         : new Submission(
             encodedPlan,
@@ -143,8 +136,7 @@ public record Submission(
             mayReplaceAnyPlan,
             newUntil,
             version,
-            hasConstraintScope,
-            starts);
+            hasConstraintScope);
   }
 
   /**
@@ -162,6 +154,6 @@ public record Submission(
       return null;
     }
     return create(plan, encodedPlan, airspace, session, waitMillis, mayReplaceAnyPlan)
-        .withLimits(until, authorizedVersion, mayReplaceConstraints, verifiedStarts);
+        .withLimits(until, authorizedVersion, mayReplaceConstraints);
   }
 }

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.api;
 
+import com.nightjar.skyway.model.AmendRequest;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.nightjar.skyway.model.Amendment;
 import com.nightjar.skyway.model.Cells;
@@ -31,7 +32,24 @@ public record PlanWriter(TimeFormat timeFormat, @Nullable AirspaceGrid grid) {
     return JsonOutput.formatDocument(generator -> writePlan(generator, plan));
   }
 
-  public void writePlan(JsonGenerator generator, Plan plan) throws IOException {
+  /** Returns the body of {@code POST /v1/plans/{id}/amend}. */
+ public byte[] formatAmendRequest(AmendRequest request) {
+ return JsonOutput.formatDocument(generator -> {
+ generator.writeStartObject();
+ generator.writeStringField("as_of", Rfc3339.formatTime(request.asOf()));
+ switch (request.change()) {
+ case AmendRequest.Shift shift -> generator.writeNumberField("shift_seconds", shift.seconds());
+ case AmendRequest.Release release -> generator.writeStringField("release_after", Rfc3339.formatTime(release.after()));
+ case AmendRequest.Diversion diversion -> { writeReservationsField(generator, "reservations", diversion.reservations());
+  generator.writeBooleanField("starts_in_air", diversion.startsInAir()); }
+ }
+ if (request.exit() instanceof FreezeExit exit) { writeExitField(generator, exit); }
+ if (request.reference() instanceof String reference) { generator.writeStringField("reference", reference); }
+ generator.writeEndObject();
+ });
+ }
+
+ public void writePlan(JsonGenerator generator, Plan plan) throws IOException {
     generator.writeStartObject();
     generator.writeStringField("operator", plan.operator());
     generator.writeStringField("reference", plan.reference());
@@ -121,7 +139,7 @@ public record PlanWriter(TimeFormat timeFormat, @Nullable AirspaceGrid grid) {
     }
   }
 
-  void writeExitField(JsonGenerator generator, FreezeExit exit) throws IOException {
+  private void writeExitField(JsonGenerator generator, FreezeExit exit) throws IOException {
     generator.writeObjectFieldStart("exit");
     writePositionFields(generator, exit.getOrigin());
     if (exit.current() instanceof FreezeExit.Position current) {
@@ -157,7 +175,7 @@ public record PlanWriter(TimeFormat timeFormat, @Nullable AirspaceGrid grid) {
   }
 
   /** Writes nothing if {@code reservations} is empty. */
-  void writeReservationsField(JsonGenerator generator, String name, List<Reservation> reservations)
+  private void writeReservationsField(JsonGenerator generator, String name, List<Reservation> reservations)
       throws IOException {
     if (!reservations.isEmpty()) {
       generator.writeArrayFieldStart(name);

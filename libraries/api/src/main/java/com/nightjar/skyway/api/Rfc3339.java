@@ -21,7 +21,7 @@ public final class Rfc3339 {
   static final String DESCRIPTION = "an RFC 3339 time, such as \"2027-01-06T18:00:00Z\"";
 
   /** The latest accepted time, in the year 2255. */
-  public static final long MAX_UNIX_SECONDS = 9_000_000_000L;
+  public static final long MAX_UNIX_SECONDS = Window.MAX_UNIX_SECONDS;
 
   static final int MAX_TEXT_LENGTH = Instant.MAX.toString().length();
 

@@ -1,5 +1,7 @@
 package com.nightjar.skyway.client;
 
+import com.nightjar.skyway.model.AmendRequest;
+import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.Consistency;
 import com.nightjar.skyway.api.FlightAnswer;
@@ -72,7 +74,16 @@ final class PlanSubmitter implements AutoCloseable {
     }
   }
 
-  <T> CompletableFuture<T> callAsync(Supplier<T> call) {
+  SubmitAnswer amendPlan(PlanId id, AmendRequest request) {
+ long deadlineNanos = acquirePermit();
+ try {
+ SubmitAnswer answer = sendSubmission(id, "/v1/plans/" + id + "/amend", PlanWriter.DEFAULT.formatAmendRequest(request), deadlineNanos);
+ if (answer.replacedBy() instanceof PlanId replacedBy) { throw new InactivePlanException(answer.id(), replacedBy, answer.current(), answer); }
+ return answer;
+ } finally { inFlightPermits.release(); }
+ }
+
+ <T> CompletableFuture<T> callAsync(Supplier<T> call) {
     try {
       return CompletableFuture.supplyAsync(call, executor);
     } catch (RejectedExecutionException _) {
@@ -104,28 +115,23 @@ final class PlanSubmitter implements AutoCloseable {
   /** Releases the permit that the caller acquired. */
   private SubmitAnswer sendPlan(Plan plan, long deadlineNanos) {
     try {
-      // The node acknowledges within the attempt's timeout, even if the verdict is late.
-      String target =
-          ApiRequest.createTarget("/v1/plans", "wait_ms", config.attemptTimeout().toMillis() / 2);
-      SubmitAnswer answer =
-          caller.sendWrite(
-              caller.computePlanId(plan),
-              target,
-              PlanWriter.DEFAULT.formatPlan(plan),
-              SubmitAnswer.class,
-              deadlineNanos);
-      session.advanceToken(answer.session());
-      if (answer.status() == PlanStatus.PENDING) {
-        answer = pollVerdict(answer, deadlineNanos);
-      }
-      requireUnreplaced(plan, answer);
+      SubmitAnswer answer = sendSubmission(caller.computePlanId(plan), "/v1/plans", PlanWriter.DEFAULT.formatPlan(plan), deadlineNanos);requireUnreplaced(plan, answer);
       return answer;
     } finally {
       inFlightPermits.release();
     }
   }
 
-  private static void requireUnreplaced(Plan plan, SubmitAnswer answer) {
+  /** Sends {@code body} to the home shard of {@code routingId}, and waits for the verdict. */
+ private SubmitAnswer sendSubmission(PlanId routingId, String path, byte[] body, long deadlineNanos) {
+ // The node acknowledges within the attempt's timeout, even if the verdict is late.
+ String target = ApiRequest.createTarget(path, "wait_ms", config.attemptTimeout().toMillis() / 2);
+ SubmitAnswer answer = caller.sendWrite(routingId, target, body, SubmitAnswer.class, deadlineNanos);
+ session.advanceToken(answer.session());
+ return answer.status() == PlanStatus.PENDING ? pollVerdict(answer, deadlineNanos) : answer;
+ }
+
+ private static void requireUnreplaced(Plan plan, SubmitAnswer answer) {
     // A bare cancellation keeps its effect when it is replaced.
     if (answer.replacedBy() != null && plan.findEnclosingWindow() != null) {
       throw new InactivePlanException(answer.id(), answer.replacedBy(), answer.current(), answer);

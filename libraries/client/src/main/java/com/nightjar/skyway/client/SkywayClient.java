@@ -1,5 +1,7 @@
 package com.nightjar.skyway.client;
 
+import java.util.Objects;
+import com.nightjar.skyway.model.AmendRequest;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.nightjar.skyway.api.AirspaceJson;
 import com.nightjar.skyway.api.AlternativesAnswer;
@@ -196,6 +198,15 @@ public final class SkywayClient implements AutoCloseable {
         ClearanceAnswer.class);
   }
 
+  /**
+   * Shifts, releases or diverts exactly the version {@code id} of a flight. The same request gives
+   * the same plan, so it is safe to repeat. If another change has replaced that version, the result
+   * is excluded and names the {@link SubmitAnswer#current} one.
+   *
+   * @throws InactivePlanException as {@link #submitPlan} would
+   */
+  public SubmitAnswer amendPlan(PlanId id, AmendRequest request) { return submitter.amendPlan(id, request); }
+
   /** Reads a decided flight, and returns the builder of the plans that change it now. */
   public Amendments prepareAmendments(PlanId flightId) {
     return prepareAmendments(readPlan(flightId), readServiceTime());
@@ -207,12 +218,7 @@ public final class SkywayClient implements AutoCloseable {
       throw new RequestException(
           ErrorCode.UNAVAILABLE, "plan " + flight.id() + " has no verdict yet");
     }
-    return new Amendments(
-        flight.id(),
-        plan,
-        time,
-        layout.getAirspace(plan),
-        () -> RouteReader.readRoute(this, flight));
+    return new Amendments(flight.id(), plan, Objects.requireNonNull(flight.filedAt()), time, layout.getAirspace(plan));
   }
 
   /**
@@ -246,20 +252,7 @@ public final class SkywayClient implements AutoCloseable {
     return caller.sendSingleRoundRead("/v1/plans/" + id + "?consistency=local", PlanAnswer.class);
   }
 
-  /** Reads a plan that is known to be decided, from a majority only if the node lacks it. */
-  public PlanAnswer readDecidedPlan(PlanId id) {
-    try {
-      PlanAnswer answer = readLocalPlan(id);
-      if (answer.plan() != null) {
-        return answer;
-      }
-    } catch (RequestException error) {
-      if (error.getCode() != ErrorCode.NOT_FOUND) {
-        throw error;
-      }
-    }
-    return readPlan(id);
-  }
+
 
   /** Returns the plans with these labels, in position order. */
   public List<ListedPlan> findPlans(String operator, String reference) {
@@ -287,23 +280,9 @@ public final class SkywayClient implements AutoCloseable {
     return listings.readLocalPages(createLabelTarget(operator, reference));
   }
 
-  /**
-   * Like {@link #findPlansWithContent}, but it needs only the home shard of {@code partId}, and has
-   * only the plans that are stored with that one. They include a part of every route that links it.
-   */
-  public List<ListedPlan> findPlansNear(String operator, String reference, PlanId partId) {
-    return listings.readPages(
-        caller.listHomeEndpoints(partId),
-        ApiRequest.createTarget(createLabelTarget(operator, reference), "near", partId.toString()),
-        null,
-        Consistency.LATEST);
-  }
 
-  /** Like {@link #findPlansNear}, but from a node's own state, as {@link #findLocalPlans} reads. */
-  public List<ListedPlan> findLocalPlansNear(String operator, String reference, PlanId partId) {
-    return listings.readLocalPages(
-        ApiRequest.createTarget(createLabelTarget(operator, reference), "near", partId.toString()));
-  }
+
+
 
   private static String createLabelTarget(String operator, String reference) {
     return ApiRequest.createTarget(
@@ -380,8 +359,7 @@ public final class SkywayClient implements AutoCloseable {
 
   /** Reads the airspace of one version of the configuration. Version 0 has no change. */
   public Airspace readAirspace(long version) {
-    return AirspaceJson.parseAirspace(
-        AnswerJson.formatAnswer(readJson("/v1/airspace?version=" + version, JsonNode.class)));
+    return readJson("/v1/airspace?version=" + version, Airspace.class);
   }
 
   /** Returns one page of the quarantined plans above {@code after}, with their content. */

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.replica.coordinator;
 
+import com.nightjar.skyway.model.Amendments;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.ArchivedRange;
 import com.nightjar.skyway.model.Contingencies;
@@ -129,7 +130,7 @@ final class SubmissionChecker {
       handler.onError(error);
       return;
     }
-    Result ownResult = checkWindowEnd(submission);
+    Result ownResult = checkOwnFields(submission);
     if (ownResult.deadline().unixMicros() == REFUSAL_MICROS
         || (submission.replaces().isEmpty() && submission.options().equals(Plan.Options.DEFAULT))) {
       handler.onResult(ownResult);
@@ -191,7 +192,7 @@ final class SubmissionChecker {
         .runComputation(
             () ->
                 Submission.create(plan.decodePlan(), plan, airspace, session, 0, true)
-                    .withVerifiedStarts(dryRun.verifiedStarts()),
+                    ,
             submission -> checkDeadline(submission, onValid, onSaved, handler),
             handler);
   }
@@ -264,9 +265,10 @@ final class SubmissionChecker {
             }));
   }
 
-  private Result checkWindowEnd(Submission submission) {
+  private Result checkOwnFields(Submission submission) {
     Result result = new Result(List.of(), submission.deadline());
-    Window window = submission.flightWindow();
+    if (!submission.options().annotations().flightParts().isEmpty()) {
+ return result.refuseNewPlan("flight_parts is set, expected the whole flight in one plan; import it again"); } Window window = submission.flightWindow();
     return window == null
         ? result
         : result.addCheck(() -> PlanValidator.validateWindowEnd(window, getNowMicros()));
@@ -295,7 +297,7 @@ final class SubmissionChecker {
     Plan plan = submission.encodedPlan().decodePlan();
     List<Plan> contents = targets.stream().map(target -> target.plan().decodePlan()).toList();
     return new Result(targets, FilingDeadline.of(plan, contents, airspace))
-        .addCheck(() -> FreezeExit.validateExit(plan, contents, getNowNanos(), airspace));
+        .addCheck(() -> FreezeExit.validateExit(plan, contents, getNowNanos(), airspace)).addCheck(() -> Amendments.validateAsOf(plan, getNowNanos()));
   }
 
   /** Passes on {@code result} with the start of each spared target as a deadline. */
@@ -337,8 +339,7 @@ final class SubmissionChecker {
               starts.addFlight(
                   flight.getId(),
                   flight.plan().decodePlan(),
-                  flight.getFiledMicros(),
-                  submission.verifiedStarts().get(flight.getId())));
+                  flight.getFiledMicros()));
           return starts;
         },
         starts -> startFinder.readTargets(starts, () -> onResult.accept(starts), errorHandler),

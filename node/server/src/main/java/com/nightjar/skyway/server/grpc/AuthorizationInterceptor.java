@@ -32,7 +32,7 @@ final class AuthorizationInterceptor implements ServerInterceptor {
   private static final Set<String> AIRBORNE_METHODS =
       Set.of(
           "SubmitPlan",
-          "SubmitPlans",
+          "SubmitPlans", "AmendPlan",
           "CheckPlan",
           "SubmitFlight",
           "GetPlan",

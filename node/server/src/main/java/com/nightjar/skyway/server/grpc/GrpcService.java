@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.grpc;
 
+import com.nightjar.skyway.server.flight.AmendService;
 import com.google.protobuf.Message;
 import com.nightjar.skyway.api.ClosedArea;
 import com.nightjar.skyway.api.ListingAnswer;
@@ -77,6 +78,13 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
   }
 
   @Override
+ public void amendPlan(SkywayProto.AmendRequest request, StreamObserver<SkywayProto.Verdict> observer) {
+ long waitMillis = request.hasWaitMs() ? Integer.toUnsignedLong(request.getWaitMs()) : PlanService.DEFAULT_WAIT_MILLIS;
+ answerUnary(request, observer, /* isSubmission= */ true,
+  context -> new AmendService(services).amendPlan(context, PlanId.parseId(request.getId()), decoder.decodeAmendCall(request), waitMillis, AnswerEncoder::encodeSubmission));
+ }
+
+ @Override
   public void checkPlan(
       SkywayProto.CheckRequest request, StreamObserver<SkywayProto.CheckResponse> observer) {
     answerUnary(
@@ -125,7 +133,7 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
                 context,
                 request.getOperator(),
                 request.getReference(),
-                /* near= */ null,
+                
                 PageRequest.parsePage(request.getAfter(), PageRequest.MAX_LIMIT),
                 request.getIncludePlan()));
   }

@@ -1,5 +1,10 @@
 package com.nightjar.skyway.server.grpc;
 
+import com.nightjar.skyway.model.AmendRequest;
+import com.nightjar.skyway.server.service.CoordinateFields;
+import java.nio.charset.StandardCharsets;
+import com.nightjar.skyway.server.flight.AmendCall;
+import com.google.protobuf.Message;
 import com.google.protobuf.Timestamp;
 import com.nightjar.skyway.api.AirspaceGrid;
 import com.nightjar.skyway.api.AreaRequest;
@@ -247,25 +252,34 @@ final class RequestDecoder {
         filed == null ? null : filed.endNanos());
   }
 
-  FlightRequest decodeFlight(SkywayProto.FlightRequest request) {
-    Map<String, Double> numbers = new HashMap<>();
-    request
-        .getAllFields()
-        .forEach((field, value) -> {
-          if (value instanceof Double number) {
-            numbers.put(field.getName(), number);
-          }
-        });
-    return FlightRequest.of(
-        decodePlan(request.getPlan()),
-        request.getCoordinates().isEmpty()
-            ? null
-            : JsonInput.parseDocument(
-                request.getCoordinatesBytes().toByteArray(), JsonInput::readTree),
-        request.hasStart() ? Instant.EPOCH.plusNanos(decodeTime(request.getStart())) : null,
-        request.hasEnd() ? Instant.EPOCH.plusNanos(decodeTime(request.getEnd())) : null,
-        numbers);
-  }
+FlightRequest decodeFlight(SkywayProto.FlightRequest request) {
+ return FlightRequest.of(decodePlan(request.getPlan()), decodeCoordinateFields(request));
+ }
+
+ AmendCall decodeAmendCall(SkywayProto.AmendRequest request) {
+ requirePresent("as_of", request.hasAsOf());
+ CoordinateFields route = decodeCoordinateFields(request);
+ AmendRequest.Change change = AmendCall.selectChange(request.hasShiftSeconds() ? request.getShiftSeconds() : null,
+   request.hasReleaseAfter() ? decodeInstant(request.getReleaseAfter()) : null, decodeReservations(request.getReservationsList()), route.getCoordinates() != null, request.getStartsInAir());
+ return new AmendCall(new AmendRequest(decodeInstant(request.getAsOf()), change, request.hasExit() ? decodeExit(request.getExit()) : null,
+   request.hasReference() ? request.getReference() : null), route.getCoordinates(), route.toOptions());
+ }
+
+ private static CoordinateFields decodeCoordinateFields(Message request) {
+ CoordinateFields route = new CoordinateFields();
+ request.getAllFields().forEach((field, value) -> {
+  String name = field.getName();
+  switch (value) {
+  case String json when name.equals("coordinates") -> route.setCoordinates(JsonInput.parseDocument(json.getBytes(StandardCharsets.UTF_8), JsonInput::readTree));
+  case Timestamp time when CoordinateFields.OPTION_NAMES.contains(name) -> route.setTime(name, decodeInstant(time));
+  case Double number -> route.setNumber(name, number);
+  default -> {}
+  } });
+ return route;
+ }
+
+ private static Instant decodeInstant(Timestamp time) { return Instant.EPOCH.plusNanos(decodeTime(time)); }
+
 
   static RoutingRequest decodeRouting(SkywayProto.RoutingRequest request) {
     return new RoutingRequest(

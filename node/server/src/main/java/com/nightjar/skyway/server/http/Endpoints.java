@@ -1,5 +1,8 @@
 package com.nightjar.skyway.server.http;
 
+import com.nightjar.skyway.server.flight.AmendCall;
+import com.nightjar.skyway.api.SubmitAnswer;
+import com.nightjar.skyway.server.flight.AmendService;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.nightjar.skyway.analysis.explanation.ExplanationJson;
 import com.nightjar.skyway.api.AnswerJson;
@@ -81,7 +84,7 @@ final class Endpoints {
     RequestContext context = applyConsistency(request, baseContext);
     return switch (request.target().route()) {
       case SUBMIT_PLAN -> submitPlan(request, context);
-      case CHECK_PLAN ->
+      case AMEND_PLAN -> amendPlan(request, context); case CHECK_PLAN ->
           services
               .plans()
               .checkPlan(context, parsePlan(request))
@@ -200,10 +203,16 @@ final class Endpoints {
             context,
             parsePlan(request),
             waitMillis,
-            answer ->
-                Response.createFormattedJson(
-                    getHttpStatus(answer.status()), AnswerWriter.formatSubmitAnswer(answer)));
-  }
+            Endpoints::createVerdictResponse); }
+
+ private CompletableFuture<Response> amendPlan(Request request, RequestContext context) {
+ return new AmendService(services).amendPlan(context, request.getPlanId(), request.body().parseJson(input -> AmendCall.readCall(input, planReader)),
+   request.getLongParameter("wait_ms", PlanService.DEFAULT_WAIT_MILLIS), Endpoints::createVerdictResponse);
+ }
+
+ private static Response createVerdictResponse(SubmitAnswer answer) {
+ return Response.createFormattedJson(getHttpStatus(answer.status()), AnswerWriter.formatSubmitAnswer(answer));
+ }
 
   private CompletableFuture<Response> listStubs(Request request, RequestContext context) {
     return services
@@ -300,8 +309,8 @@ final class Endpoints {
     boolean includesPlan = request.getChoiceParameter("include", List.of("plan")) != null;
     String operator = request.getParameter("operator");
     String reference = request.getParameter("reference");
-    String near = request.getParameter("near");
-    if (reference == null && near == null) {
+    
+    if (reference == null ) {
       return services
           .listings()
           .listPlans(context, request.getPage(), parseCriteria(request), includesPlan);
@@ -324,7 +333,7 @@ final class Endpoints {
             context,
             operator,
             reference,
-            near == null ? null : PlanId.parseId(near),
+            
             page,
             includesPlan);
   }

@@ -31,9 +31,7 @@ final class RequestTrace {
   boolean isRefusable() {
     return route != null
         && route.requiresAdmission()
-        && route != Route.SUBMIT_PLAN
-        && route != Route.SUBMIT_FLIGHT
-        && route != Route.REVIEW_PLAN;
+        && !route.isSubmission()&& route != Route.REVIEW_PLAN;
   }
 
   boolean isSubmission() {

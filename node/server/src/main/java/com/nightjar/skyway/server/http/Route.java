@@ -25,7 +25,7 @@ enum Route {
       "include",
       "operator",
       "reference",
-      "near",
+      
       "active",
       "start",
       "end",
@@ -37,7 +37,8 @@ enum Route {
   LIST_ACTIVE_PLANS("POST", "/v1/active-plans", "after", "limit", "kind", "consistency"),
   FIND_ALTERNATIVES("POST", "/v1/plans/alternatives", "max_delay_seconds", "consistency"),
   GET_CLEARANCE("GET", "/v1/plans/{id}/clearance"),
-  REVIEW_PLAN("POST", "/v1/plans/{id}/review"),
+  AMEND_PLAN("POST", "/v1/plans/{id}/amend", "wait_ms"),
+ REVIEW_PLAN("POST", "/v1/plans/{id}/review"),
   SUBMIT_FLIGHT("POST", "/v1/flights", "wait_ms", "max_delay_seconds"),
   CONVERT_FLIGHT("POST", "/v1/flights/convert"),
   LIST_AREA_HISTORY("POST", "/v1/inquiry", "after", "limit", "held", "retained", "consistency"),
@@ -106,7 +107,7 @@ enum Route {
   }
 
   boolean isSubmission() {
-    return this == SUBMIT_PLAN || this == SUBMIT_FLIGHT;
+    return this == SUBMIT_PLAN || this == AMEND_PLAN || this == SUBMIT_FLIGHT;
   }
 
   boolean matchesPath(String path) {

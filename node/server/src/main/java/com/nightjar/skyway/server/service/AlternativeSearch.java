@@ -90,8 +90,7 @@ final class AlternativeSearch {
 
   CompletableFuture<AlternativesAnswer> findAlternatives(long position) {
     int excludedCount = coreByExcludedMove.size();
-    return createAnnotator(position)
-        .thenCompose(annotator -> searchPosition(position, annotator))
+    return searchPosition(position)
         .exceptionallyCompose(failure -> {
           RequestException error = Failures.getRequestException(failure);
           if (error.getCode() != ErrorCode.UNAVAILABLE
@@ -103,38 +102,28 @@ final class AlternativeSearch {
         });
   }
 
-  /** Yields what gives a candidate the annotations that its submission would get. */
-  private CompletableFuture<UnaryOperator<Plan>> createAnnotator(long position) {
-    if (!(flight.options().exit() instanceof FreezeExit exit)) {
-      return CompletableFuture.completedFuture(UnaryOperator.identity());
-    }
-    ExitResolver resolver = new ExitResolver(flight, exit, airspace);
-    CompletableFuture<?> freezes =
-        resolver.readFreezes(replica, context, ReadBound.ofExact(position));
-    replica.flushRequests();
-    return freezes.thenApply(_ -> resolver::annotatePlan);
-  }
+
 
   private CompletableFuture<AlternativesAnswer> searchPosition(
-      long position, UnaryOperator<Plan> annotator) {
+      long position) {
     Stream<Move> delays =
         LongStream.rangeClosed(0, delaySlotCount)
             .mapToObj(slots -> new Move(airspace.getSlotStartSeconds(slots), 0));
     Stream<Move> layerChanges = finder.listLayerOffsets(flight).map(offset -> new Move(0, offset));
-    return findFirstAdmitted(delays, position, annotator)
+    return findFirstAdmitted(delays, position)
         .thenCompose(delay ->
-            findFirstAdmitted(layerChanges, position, annotator)
+            findFirstAdmitted(layerChanges, position)
                 .thenApply(layer -> new AlternativesAnswer(delay, layer, AppliedSet.of(position))));
   }
 
   private CompletableFuture<@Nullable Alternative> findFirstAdmitted(
-      Stream<Move> moves, long position, UnaryOperator<Plan> annotator) {
+      Stream<Move> moves, long position) {
     Stream<Alternative> candidates =
         moves
             .filter(move -> !coreByExcludedMove.containsKey(move))
             .map(move ->
                 new Alternative(
-                    move.delaySeconds(), move.layerOffset(), annotator.apply(moveFlight(move))))
+                    move.delaySeconds(), move.layerOffset(), moveFlight(move)))
             .filter(candidate ->
                 (candidate.layerOffset() == 0 && presentReservations.isEmpty())
                     || PlanSize.findExcess(candidate.plan().reservations(), List.of(), airspace)
@@ -170,10 +159,10 @@ final class AlternativeSearch {
         Stream.concat(held, route.stream()).toList(), List.of(), moved.replaces());
   }
 
-  /** Another freeze can change which ones an exit passes, so its core does not decide. */
+  
   private void recordVerdict(Alternative candidate, Verdict verdict) {
     if (verdict.conflict() instanceof Conflict conflict
-        && (conflict.rule() != Rule.FREEZE || flight.options().exit() == null)) {
+        ) {
       coreByExcludedMove.put(
           new Move(candidate.delaySeconds(), candidate.layerOffset()), conflict.core());
     }

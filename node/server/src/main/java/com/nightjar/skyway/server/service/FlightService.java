@@ -58,6 +58,24 @@ public final class FlightService {
       PlanValidator.validatePlan(request.plan(), airspace.get());
       return CompletableFuture.completedFuture(new FlightAnswer(null, request.plan(), List.of()));
     }
+return runConversion(context, () -> {CoordinateConverter.Result result =
+                      CoordinateConverter.convertToReservations(
+                          coordinates, airspace.get(), request.options());
+                  
+                  Plan plan =
+                      request
+                          .plan()
+                          .withEffects(
+                              result.reservations(),
+                              request.plan().constraints(),
+                              request.plan().replaces());
+                  PlanValidator.validatePlan(plan, airspace.get());
+                  return new FlightAnswer(null, plan, result.warnings(), 0, result.takeOff());
+                });
+ }
+
+ /** Runs {@code conversion} on a worker, in the caller's share of the scheduler. */
+ public <T> CompletableFuture<T> runConversion(RequestContext context, Supplier<T> conversion) {
     AtomicLong costNanos = new AtomicLong();
     return scheduler.runStep(
         context.account(),
@@ -73,20 +91,7 @@ public final class FlightService {
                             .formatted(MAX_CONVERSION_WAIT_MILLIS));
                   }
                   long startNanos = System.nanoTime();
-                  CoordinateConverter.Result result =
-                      CoordinateConverter.convertToReservations(
-                          coordinates, airspace.get(), request.options());
-                  costNanos.set(System.nanoTime() - startNanos);
-                  Plan plan =
-                      request
-                          .plan()
-                          .withEffects(
-                              result.reservations(),
-                              request.plan().constraints(),
-                              request.plan().replaces());
-                  PlanValidator.validatePlan(plan, airspace.get());
-                  return new FlightAnswer(null, plan, result.warnings(), 0, result.takeOff());
-                },
+                  T result = conversion.get(); costNanos.set(System.nanoTime() - startNanos); return result;},
                 workers),
         _ -> costNanos.get());
   }

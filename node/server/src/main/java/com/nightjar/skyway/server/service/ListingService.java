@@ -125,14 +125,14 @@ public final class ListingService {
       RequestContext context,
       String operator,
       String reference,
-      @Nullable PlanId near,
+      
       PageRequest page,
       boolean includesPlan) {
     context.caller().authorizeListing(operator);
     return readPage(
         createListing(
             new PlanFilter.ByLabel(
-                operator, reference, near == null ? List.of() : List.of(near.getHomeZone())),
+                operator, reference, List.of()),
             page.omitArchived(true)),
         new Page(
             context,

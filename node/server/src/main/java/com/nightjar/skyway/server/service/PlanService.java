@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.service;
 
+import com.nightjar.skyway.api.Consistency;
 import com.nightjar.skyway.api.AppliedSet;
 import com.nightjar.skyway.api.CheckAnswer;
 import com.nightjar.skyway.api.ConflictAnswer;
@@ -113,9 +114,6 @@ public final class PlanService {
         needsAnnotations(plan)
             ? resolveAnnotations(context, context.caller(), plan)
                 .thenCompose(resolved ->
-                    new ExtensionResolver(replica, context, resolved)
-                        .resolveExtension(airspace.get()))
-                .thenCompose(resolved ->
                     flushAfter(submitResolvedPlan(context, resolved, waitMillis, until, formatter)))
             : submitResolvedPlan(context, plan, waitMillis, until, formatter);
     return RemovedPlans.recoverFrom(
@@ -126,23 +124,16 @@ public final class PlanService {
                 .thenCompose(result -> completeAnswer(context, plan, result, formatter)));
   }
 
-  private static boolean needsAnnotations(Plan plan) {
-    return plan.options().exit() != null
-        || SilenceResolver.appliesTo(plan)
-        || ExtensionResolver.appliesTo(plan);
-  }
+private static boolean needsAnnotations(Plan plan) {
+ return plan.options().annotations().hasObsoleteFields() || SilenceResolver.appliesTo(plan);
+ }
+
 
   /** Yields {@code plan} with this node's values of the annotations that rules read. */
   private CompletableFuture<Plan> resolveAnnotations(
       RequestContext context, Caller caller, Plan plan) {
     EncodedPlan _ = encodePermittedPlan(caller, plan);
-    return SilenceResolver.resolveSilence(replica, context, plan, airspace.get())
-        .thenCompose(resolved ->
-            resolved.options().exit() instanceof FreezeExit exit
-                ? flushAfter(
-                    new ExitResolver(resolved, exit, airspace.get()).resolveExit(replica, context))
-                : CompletableFuture.completedFuture(resolved));
-  }
+    return SilenceResolver.resolveSilence(replica, context, plan.omitObsoleteAnnotations(), airspace.get());}
 
   private <T> CompletableFuture<T> flushAfter(CompletableFuture<T> call) {
     replica.flushRequests();
@@ -244,8 +235,6 @@ public final class PlanService {
   public CompletableFuture<CheckAnswer> checkPlan(RequestContext context, Plan plan) {
     return needsAnnotations(plan)
         ? resolveAnnotations(context, context.caller().withDryRunScopes(), plan)
-            // No rule reads them, so a dry run does not need their shards.
-            .thenApply(resolved -> ExtensionResolver.setExtendedParts(resolved, List.of()))
             .thenCompose(resolved -> flushAfter(checkResolvedPlan(context, resolved)))
         : checkResolvedPlan(context, plan);
   }
@@ -272,7 +261,7 @@ public final class PlanService {
 
   private CompletableFuture<CheckAnswer> runDryRun(
       RequestContext context, Plan plan, Query.DryRun dryRun) {
-    return sendDryRun(context, plan, dryRun)
+    return replica.runQuery(context, dryRun)
         .thenCompose(result ->
             disclosure
                 .redactVerdict(context, result.value(), result.through())
@@ -372,7 +361,7 @@ public final class PlanService {
       RequestContext context, Submission submission) {
     return RemovedPlans.recoverFrom(
         ErrorCode.UNAVAILABLE,
-        sendSubmission(context, submission),
+        replica.submitPlan(submission, context.executor()),
         refusal -> {
           long version = configurations.getVersion();
           // A suspension also restricts the plan's content, which is not checked again here.
@@ -387,32 +376,11 @@ public final class PlanService {
         });
   }
 
-  private CompletableFuture<Acknowledgement> sendSubmission(
-      RequestContext context, Submission submission) {
-    return submission.options().rejectsStartedTargets()
-        ? verifyStarts(context, submission.options(), submission.replaces())
-            .thenCompose(starts ->
-                flushAfter(
-                    replica.submitPlan(submission.withVerifiedStarts(starts), context.executor())))
-        : replica.submitPlan(submission, context.executor());
-  }
 
-  private CompletableFuture<ReadResult<Verdict>> sendDryRun(
-      RequestContext context, Plan plan, Query.DryRun dryRun) {
-    return plan.options().rejectsStartedTargets()
-        ? verifyStarts(context, plan.options(), plan.replaces())
-            .thenCompose(starts ->
-                flushAfter(
-                    replica.runQuery(
-                        context, new Query.DryRun(dryRun.plan(), dryRun.zones(), starts))))
-        : replica.runQuery(context, dryRun);
-  }
 
-  private CompletableFuture<Map<PlanId, Long>> verifyStarts(
-      RequestContext context, Plan.Options options, List<PlanId> targets) {
-    return new FlightStartVerifier(replica, context, airspace.get())
-        .verifyStarts(targets.stream().filter(options::sparesTarget).toList());
-  }
+
+
+
 
   /** Starts the checks that need a read, or returns null if the plan needs none. */
   private @Nullable CompletableFuture<?> startCheck(RequestContext context, Plan plan, PlanId id) {
@@ -462,7 +430,17 @@ public final class PlanService {
             .toList());
   }
 
-  /** Returns the targets. One is reported as unknown only once a majority has confirmed that. */
+  /** Yields the decided plan {@code id}, if the caller may replace it. */
+ public CompletableFuture<DecidedPlan> readTarget(RequestContext context, PlanId id) {
+ return RemovedPlans.reportRemoval(replica, context, id,
+  replica.readDecidedPlans(context, List.of(id), context.withConsistency(Consistency.LATEST).getBound())
+   .thenApply(planById -> {
+    if (!(planById.get(id) instanceof DecidedPlan target)) { throw new RequestException(ErrorCode.NOT_FOUND, "no decided plan has id " + id); }
+    context.caller().authorizeReplacing(target);
+    return target; }));
+ }
+
+ /** Returns the targets. One is reported as unknown only once a majority has confirmed that. */
   CompletableFuture<List<DecidedPlan>> authorizeTargets(RequestContext context, Plan plan) {
     return replica
         .readDecidedPlans(

@@ -328,19 +328,7 @@ final class ReplicaCalls {
         .thenApply(_ -> planById);
   }
 
-  /**
-   * Fails with {@code error}, from a read for the annotations of plan {@code id}, unless the plan
-   * is decided and so needs none.
-   */
-  CompletableFuture<Void> failUnlessDecided(
-      RequestContext context, PlanId id, RequestException error) {
-    return readDecidedPlans(context, List.of(id), ReadBound.NONE)
-        .thenAccept(planById -> {
-          if (planById.isEmpty()) {
-            throw error;
-          }
-        });
-  }
+
 
   /** Visits the plans of {@link #readDecidedPlans}, on any threads, and retains none. */
   CompletableFuture<?> visitDecidedPlans(

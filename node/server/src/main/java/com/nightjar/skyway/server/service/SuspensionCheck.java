@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.service;
 
+import com.nightjar.skyway.model.FlightStarts;
 import com.nightjar.skyway.api.Consistency;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Amendments;
@@ -171,27 +172,22 @@ final class SuspensionCheck {
                 .contains(constraint));
   }
 
-  private CompletableFuture<Boolean> hasStarted(DecidedPlan flight) {
-    SplitFlightFinder finder = new SplitFlightFinder(replica, context, airspace, plan.operator());
-    return finder
-        .readLineage(flight)
-        .thenCompose(lineage ->
-            hasStartedVersion(lineage.versions())
-                ? CompletableFuture.completedFuture(true)
-                : new FlightStartVerifier(replica, context, airspace)
-                    .verifyStarts(List.of(flight.getId()))
-                    .thenApply(starts ->
-                        starts.getOrDefault(flight.getId(), Long.MAX_VALUE)
-                            <= replica.getTimeNanos()));
-  }
+private CompletableFuture<Boolean> hasStarted(DecidedPlan flight) {
+ FlightStarts starts = new FlightStarts(replica.getTimeNanos());
+ starts.addFlight(flight.getId(), flight.plan().decodePlan(), flight.getFiledMicros());
+ return Futures.repeatStep(() -> readNextVersion(starts)).thenApply(_ -> starts.hasStarted(flight.getId()));
+ }
 
-  /** A flight that was postponed on the ground counts too, once its earlier start has passed. */
-  private boolean hasStartedVersion(List<DecidedPlan> versions) {
-    return versions.stream()
-        .anyMatch(version ->
-            Objects.requireNonNull(version.plan().decodePlan().findFlightWindow()).startNanos()
-                <= replica.getTimeNanos());
-  }
+ private CompletableFuture<Boolean> readNextVersion(FlightStarts starts) {
+ if (!(starts.findNextTarget() instanceof PlanId id)) { return CompletableFuture.completedFuture(false); }
+ return replica.readDecidedPlans(context, List.of(id), context.withConsistency(Consistency.LATEST).getBound())
+  .thenApply(planById -> {
+   if (planById.get(id) instanceof DecidedPlan version) { starts.addTarget(version.plan().decodePlan(), version.getFiledMicros()); } else { starts.skipArchivedTarget(); }
+   return true; });
+ }
+
+
+
 
   private void requirePermitted(boolean isPermitted) {
     if (!isPermitted) {

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.http;
 
+import com.nightjar.skyway.server.service.CoordinateFields;
 import static com.nightjar.skyway.server.http.TestServer.createFlight;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -166,7 +167,7 @@ class DelayedFilingTest {
     RequestContext context =
         new RequestContext(
             Caller.UNRESTRICTED, 0, Runnable::run, System.nanoTime() - TimeUnit.MINUTES.toNanos(2));
-    FlightRequest request = FlightRequest.of(FLIGHT, null, null, null, Map.of());
+    FlightRequest request = FlightRequest.of(FLIGHT, new CoordinateFields());
     ApiServices services = server.createServices();
     try {
       assertThatThrownBy(() -> services.flights().submitDelayedFlight(context, request, 0).join())

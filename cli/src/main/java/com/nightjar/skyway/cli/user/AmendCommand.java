@@ -1,31 +1,25 @@
 package com.nightjar.skyway.cli.user;
 
-import com.nightjar.skyway.model.PlanValidator;
-import com.nightjar.skyway.model.Amendment;
-import com.nightjar.skyway.model.AmendRequest;
 import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.cli.ConnectionOptions;
 import com.nightjar.skyway.cli.UsageException;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.AmendRequest;
+import com.nightjar.skyway.model.Amendment;
 import com.nightjar.skyway.model.Amendments;
 import com.nightjar.skyway.model.Cells;
-import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.FreezeExit;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.RequestException;
-import com.nightjar.skyway.model.Reservation;
-import com.nightjar.skyway.model.RuleVersion;
-import com.nightjar.skyway.model.Window;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -65,10 +59,12 @@ public final class AmendCommand implements Callable<Integer> {
   @ArgGroup(multiplicity = "1")
   private Change change = new Change();
 
-  @Option(names = "--starts-in-air", description = "With --route: keep the present route until the new one begins.")
- private boolean startsInAir;
+  @Option(
+      names = "--starts-in-air",
+      description = "With --route: keep the present route until the new one begins.")
+  private boolean startsInAir;
 
- @Option(
+  @Option(
       names = "--exit-at",
       paramLabel = "LAT,LNG",
       description = "With --route: the drone's position in the freeze that it leaves now.")
@@ -98,7 +94,10 @@ public final class AmendCommand implements Callable<Integer> {
         || (exitPoint != null && change.routeFile == null)) {
       throw new UsageException("an exit needs --exit-at, --exit-altitude-m and --route together");
     }
-    if (startsInAir && change.routeFile == null) { throw new UsageException("--starts-in-air needs --route"); } try (SkywayClient client = connection.openClient()) {
+    if (startsInAir && change.routeFile == null) {
+      throw new UsageException("--starts-in-air needs --route");
+    }
+    try (SkywayClient client = connection.openClient()) {
       if (change.routeFile != null) {
         routePlan = PlanFileReader.readOnePlan(change.routeFile, client.getAirspace());
       }
@@ -112,19 +111,25 @@ public final class AmendCommand implements Callable<Integer> {
       }
       List<PlanAnswer> plans = selector.readPlans(client, connection);
       if (findRepeatableTarget(plans) instanceof PlanAnswer target
-          && findSavedRequest(client, target, plans.size() == 1 ? null : now) instanceof AmendRequest saved) {
+          && findSavedRequest(client, target, plans.size() == 1 ? null : now)
+              instanceof AmendRequest saved) {
         return submitRequest(client, target, saved);
       }
-      return sendNewRequest(client, runFile, PlanSelector.selectActiveFlight(plans), client.readServiceTime());
+      return sendNewRequest(
+          client, runFile, PlanSelector.selectActiveFlight(plans), client.readServiceTime());
     }
   }
 
-  private int sendNewRequest(SkywayClient client, UndecidedRunFile runFile, PlanAnswer flight, Instant now) throws IOException {
+  private int sendNewRequest(
+      SkywayClient client, UndecidedRunFile runFile, PlanAnswer flight, Instant now)
+      throws IOException {
     AmendRequest request = createRequest(flight, now, now, client.getAirspace());
     try {
       runFile.writeRun(new UndecidedRunFile.Run(flight.id(), now));
     } catch (IOException error) {
-      output.printWarning("this run is not recorded (%s), so repeat it only with the id %s".formatted(error, flight.id()));
+      output.printWarning(
+          "this run is not recorded (%s), so repeat it only with the id %s"
+              .formatted(error, flight.id()));
     }
     try {
       return finishRun(runFile, submitRequest(client, flight, request));
@@ -134,10 +139,14 @@ public final class AmendCommand implements Callable<Integer> {
     }
   }
 
-  private int resendRequest(SkywayClient client, UndecidedRunFile runFile, UndecidedRunFile.Run run) throws IOException {
+  private int resendRequest(SkywayClient client, UndecidedRunFile runFile, UndecidedRunFile.Run run)
+      throws IOException {
     try {
       PlanAnswer flight = client.readPlan(run.flightId());
-      return finishRun(runFile, submitRequest(client, flight, createRequest(flight, run.time(), run.time(), client.getAirspace())));
+      return finishRun(
+          runFile,
+          submitRequest(
+              client, flight, createRequest(flight, run.time(), run.time(), client.getAirspace())));
     } catch (RequestException error) {
       switch (error.getCode()) {
         // These refuse this attempt only. The earlier one may be saved.
@@ -161,7 +170,11 @@ public final class AmendCommand implements Callable<Integer> {
   }
 
   private int submitRequest(SkywayClient client, PlanAnswer flight, AmendRequest request) {
-    return ChangeSubmitter.submitChange(client, createPlan(client, flight, request), () -> client.amendPlan(flight.id(), request), output);
+    return ChangeSubmitter.submitChange(
+        client,
+        createPlan(client, flight, request),
+        () -> client.amendPlan(flight.id(), request),
+        output);
   }
 
   private String formatOptions(SkywayClient client) {
@@ -194,21 +207,27 @@ public final class AmendCommand implements Callable<Integer> {
         .orElse(null);
   }
 
-
   /**
    * Returns the request of the replacement of {@code flight}, if that is the requested change.
    *
    * @param baseTime the time to which the options are relative, or null for that of the request
    */
-  private @Nullable AmendRequest findSavedRequest(SkywayClient client, PlanAnswer flight, @Nullable Instant baseTime) {
+  private @Nullable AmendRequest findSavedRequest(
+      SkywayClient client, PlanAnswer flight, @Nullable Instant baseTime) {
     PlanId replacedBy = Objects.requireNonNull(flight.replacedBy());
     try {
-      if (!(client.readPlan(replacedBy).plan() instanceof Plan saved && saved.options().amendment() instanceof Amendment amendment)) {
+      if (!(client.readPlan(replacedBy).plan() instanceof Plan saved
+          && saved.options().amendment() instanceof Amendment amendment)) {
         return null;
       }
       Instant asOf = Instant.EPOCH.plusNanos(amendment.asOfNanos());
-      AmendRequest request = createRequest(flight, asOf, Objects.requireNonNullElse(baseTime, asOf), client.getAirspace());
-      return PlanCodec.matchesId(createPlan(client, flight, request), replacedBy, client.getAirspace()) ? request : null;
+      AmendRequest request =
+          createRequest(
+              flight, asOf, Objects.requireNonNullElse(baseTime, asOf), client.getAirspace());
+      return PlanCodec.matchesId(
+              createPlan(client, flight, request), replacedBy, client.getAirspace())
+          ? request
+          : null;
     } catch (RequestException error) {
       return switch (error.getCode()) {
         // The replacement is another operator's, or the change was invalid at its time.
@@ -219,21 +238,33 @@ public final class AmendCommand implements Callable<Integer> {
   }
 
   private static Plan createPlan(SkywayClient client, PlanAnswer flight, AmendRequest request) {
-    Plan plan = Amendments.applyRequest(request, flight.id(), Objects.requireNonNull(flight.plan()), Objects.requireNonNull(flight.filedAt()), client.getAirspace());
+    Plan plan =
+        Amendments.applyRequest(
+            request,
+            flight.id(),
+            Objects.requireNonNull(flight.plan()),
+            Objects.requireNonNull(flight.filedAt()),
+            client.getAirspace());
     PlanValidator.validatePlan(plan, client.getAirspace());
     return plan;
   }
 
-  private AmendRequest createRequest(PlanAnswer flight, Instant asOf, Instant baseTime, Airspace airspace) {
+  private AmendRequest createRequest(
+      PlanAnswer flight, Instant asOf, Instant baseTime, Airspace airspace) {
     AmendRequest.Change requested;
     if (change.shiftSeconds != null) {
       requested = new AmendRequest.Shift(change.shiftSeconds);
     } else if (change.releaseTime != null) {
       requested = new AmendRequest.Release(change.releaseTime.resolveTime(baseTime));
     } else {
-      requested = new AmendRequest.Diversion(Objects.requireNonNull(routePlan).reservations(), startsInAir);
+      requested =
+          new AmendRequest.Diversion(Objects.requireNonNull(routePlan).reservations(), startsInAir);
     }
-    return new AmendRequest(asOf, requested, createExit(Objects.requireNonNull(flight.plan()), asOf, airspace), newReference);
+    return new AmendRequest(
+        asOf,
+        requested,
+        createExit(Objects.requireNonNull(flight.plan()), asOf, airspace),
+        newReference);
   }
 
   /** A flight that is already on an exit keeps it, and states the position as its current one. */
@@ -242,11 +273,14 @@ public final class AmendCommand implements Callable<Integer> {
       return null;
     }
     double[] degrees = AreaOptions.parsePoint("--exit-at", exitPoint);
-    FreezeExit exit = new FreezeExit(
+    FreezeExit exit =
+        new FreezeExit(
             Cells.H3.latLngToCell(degrees[0], degrees[1], airspace.getCellResolution()),
             (int) Math.floor(exitAltitudeMeters / airspace.getConfig().layerHeightMeters()),
             Instant.EPOCH.until(time).toNanos());
-    return flight.options().exit() instanceof FreezeExit earlier && exit.timeNanos() < earlier.getExpiryNanos(airspace)
-        ? earlier.withCurrent(exit.getOrigin()) : exit;
+    return flight.options().exit() instanceof FreezeExit earlier
+            && exit.timeNanos() < earlier.getExpiryNanos(airspace)
+        ? earlier.withCurrent(exit.getOrigin())
+        : exit;
   }
 }

@@ -1,6 +1,5 @@
 package com.nightjar.skyway.cli.user;
 
-import java.util.function.Supplier;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.client.InactivePlanException;
@@ -9,6 +8,7 @@ import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.RequestException;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Submits one plan that a command has built, and prints its outcome. */
 final class ChangeSubmitter {
@@ -16,11 +16,12 @@ final class ChangeSubmitter {
 
   /** Returns the command's exit code. */
   static int submitChange(SkywayClient client, Plan plan, Output output) {
- return submitChange(client, plan, () -> client.submitPlan(plan), output);
- }
+    return submitChange(client, plan, () -> client.submitPlan(plan), output);
+  }
 
- /** {@code submission} files {@code plan}. */
- static int submitChange(SkywayClient client, Plan plan, Supplier<SubmitAnswer> submission, Output output) {
+  /** {@code submission} files {@code plan}. */
+  static int submitChange(
+      SkywayClient client, Plan plan, Supplier<SubmitAnswer> submission, Output output) {
     String label = PlanText.formatLabel(plan.operator(), plan.reference());
     try {
       SubmitAnswer answer = submission.get();

@@ -1,20 +1,19 @@
 package com.nightjar.skyway.cli.user;
 
-import com.nightjar.skyway.model.EncodedPlan;
-import com.nightjar.skyway.model.PlanIdentity;
-import com.nightjar.skyway.model.Airspace;
-import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.api.ConflictAnswer;
 import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.client.SkywayClient;
-import com.nightjar.skyway.importer.PlanSplitter;
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PlanIdentity;
+import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.PreemptionPlans;
 import com.nightjar.skyway.model.RequestException;
 import java.util.List;
@@ -41,12 +40,16 @@ final class Preemption {
   private final SkywayClient client;
   private final Plan flight;
 
- /** Only a version of the airspace has the earlier default noise levels. */
- private final Airspace firstAirspace;
+  /** Only a version of the airspace has the earlier default noise levels. */
+  private final Airspace firstAirspace;
 
- Preemption(SkywayClient client, Plan flight) { this.client = client; this.flight = flight; firstAirspace = client.readAirspace(0); }
+  Preemption(SkywayClient client, Plan flight) {
+    this.client = client;
+    this.flight = flight;
+    firstAirspace = client.readAirspace(0);
+  }
 
-/** Retries when a concurrent plan invalidates the dry run on which the targets were chosen. */
+  /** Retries when a concurrent plan invalidates the dry run on which the targets were chosen. */
   Result submitFlight() {
     if (findEarlierResult() instanceof ListedPlan earlier) {
       return submitPlan(Objects.requireNonNull(earlier.plan()));
@@ -88,8 +91,6 @@ final class Preemption {
         ? plan
         : createPlan(progress.retryCount(), chooseTargets().targets());
   }
-
-
 
   private Progress readProgress() {
     if (findEarlierResult() instanceof ListedPlan earlier) {
@@ -133,48 +134,58 @@ final class Preemption {
   }
 
   private PreemptionSearch.Choice chooseTargets() {
-    return new PreemptionSearch(client, flight)
-        .chooseTargets();
+    return new PreemptionSearch(client, flight).chooseTargets();
   }
 
   private static List<PlanId> getTargets(PlanAnswer saved) {
     return Objects.requireNonNull(saved.plan()).options().annotations().preemptionTargets();
   }
 
+  /** Finds this flight if it was admitted with targets that were chosen by hand. */
+  private @Nullable ListedPlan findEarlierResult() {
+    try {
+      return client.findLocalPlans(flight.operator(), flight.reference()).stream()
+          .filter(listed ->
+              listed.status() == PlanStatus.ADMITTED
+                  && isSameFlight(Objects.requireNonNull(listed.plan())))
+          .findFirst()
+          .orElse(null);
+    } catch (RequestException error) {
+      // The listing needs every shard, and an emergency must not.
+      if (error.getCode() != ErrorCode.UNAVAILABLE) {
+        throw error;
+      }
+      return null;
+    }
+  }
 
- /** Finds this flight if it was admitted with targets that were chosen by hand. */
- private @Nullable ListedPlan findEarlierResult() {
- try {
- return client.findLocalPlans(flight.operator(), flight.reference()).stream()
-  .filter(listed -> listed.status() == PlanStatus.ADMITTED && isSameFlight(Objects.requireNonNull(listed.plan()))).findFirst().orElse(null);
- } catch (RequestException error) {
- // The listing needs every shard, and an emergency must not.
- if (error.getCode() != ErrorCode.UNAVAILABLE) { throw error; }
- return null;
- }
- }
-
- /** Reads the saved plan with the content of {@code plan}, or returns null. */
- private @Nullable PlanAnswer findSavedPlan(Plan plan) {
+  /** Reads the saved plan with the content of {@code plan}, or returns null. */
+  private @Nullable PlanAnswer findSavedPlan(Plan plan) {
     EncodedPlan encoded = PlanCodec.encodePlan(plan, firstAirspace);
     for (PlanId id : PlanIdentity.listIds(encoded, firstAirspace)) {
       try {
-      PlanAnswer saved = client.readPlan(id);
-      if (saved.plan() instanceof Plan content && saved.position() instanceof String position
-          ? PlanIdentity.isSamePlan(encoded, new EncodedPlan(id, PlanCodec.encodeSavedPlan(content, firstAirspace).content()), Positions.parsePosition("position", position), firstAirspace)
-          : id.equals(encoded.id())) {
-        return saved;
+        PlanAnswer saved = client.readPlan(id);
+        if (saved.plan() instanceof Plan content && saved.position() instanceof String position
+            ? PlanIdentity.isSamePlan(
+                encoded,
+                new EncodedPlan(id, PlanCodec.encodeSavedPlan(content, firstAirspace).content()),
+                Positions.parsePosition("position", position),
+                firstAirspace)
+            : id.equals(encoded.id())) {
+          return saved;
+        }
+      } catch (RequestException error) {
+        if (error.getCode() != ErrorCode.NOT_FOUND && error.getCode() != ErrorCode.ARCHIVED) {
+          throw error;
+        }
       }
-      } catch (RequestException error) { if (error.getCode() != ErrorCode.NOT_FOUND && error.getCode() != ErrorCode.ARCHIVED) { throw error; } }
     }
     return null;
- }
-
+  }
 
   private boolean isSameFlight(Plan saved) {
     Plan expected =
         flight
-            
             .withEffects(flight.reservations(), flight.constraints(), saved.replaces())
             .withOptions(saved.options());
     return saved.replaces().containsAll(flight.replaces())

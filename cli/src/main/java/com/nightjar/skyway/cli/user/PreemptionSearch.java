@@ -42,11 +42,11 @@ final class PreemptionSearch {
    */
   record Choice(List<PlanId> targets, @Nullable ConflictAnswer conflict) {}
 
- private final SkywayClient client;
- private final Plan emergency;
- private final List<PlanId> targets = new ArrayList<>();
+  private final SkywayClient client;
+  private final Plan emergency;
+  private final List<PlanId> targets = new ArrayList<>();
 
-/** The plans that the cluster reported as started or inactive. */
+  /** The plans that the cluster reported as started or inactive. */
   private final Set<PlanId> rejectedIds = new HashSet<>();
 
   /** A zone of each shard that the search has used, and the emergency does not touch. */
@@ -54,8 +54,10 @@ final class PreemptionSearch {
 
   private final Set<Integer> failedShards = new HashSet<>();
 
-PreemptionSearch(SkywayClient client, Plan emergency) { this.client = client; this.emergency = emergency; }
-
+  PreemptionSearch(SkywayClient client, Plan emergency) {
+    this.client = client;
+    this.emergency = emergency;
+  }
 
   /**
    * If another shard fails the search, it is repeated without the flights that touch a failed one.
@@ -106,7 +108,10 @@ PreemptionSearch(SkywayClient client, Plan emergency) { this.client = client; th
       return true;
     }
     Set<Integer> ownShards =
-        IntStream.of(Zones.listPlanZones(client.computePlanId(emergency), emergency, List.of(), client.getAirspace())).mapToObj(shardMap::getShard)
+        IntStream.of(
+                Zones.listPlanZones(
+                    client.computePlanId(emergency), emergency, List.of(), client.getAirspace()))
+            .mapToObj(shardMap::getShard)
             .collect(Collectors.toSet());
     List<Integer> otherZones =
         zones.filter(zone -> !ownShards.contains(shardMap.getShard(zone))).boxed().toList();
@@ -120,7 +125,10 @@ PreemptionSearch(SkywayClient client, Plan emergency) { this.client = client; th
   private Choice searchTargets() {
     ConflictAnswer ownConflict = null;
     for (int step = 0; step < MAX_STEP_COUNT; step++) {
-      CheckAnswer answer = checkTargets(targets); if (answer == null) { rejectPlans(targets.stream().filter(id -> checkTargets(List.of(id)) == null).toList());continue;
+      CheckAnswer answer = checkTargets(targets);
+      if (answer == null) {
+        rejectPlans(targets.stream().filter(id -> checkTargets(List.of(id)) == null).toList());
+        continue;
       }
       ConflictAnswer conflict = answer.conflict();
       if (conflict == null) {
@@ -128,7 +136,8 @@ PreemptionSearch(SkywayClient client, Plan emergency) { this.client = client; th
         return new Choice(List.copyOf(targets), null);
       }
       ownConflict = targets.isEmpty() || ownConflict == null ? conflict : ownConflict;
-      if (conflict.target() instanceof PlanId inactive && targets.contains(inactive)) {rejectPlans(List.of(inactive));
+      if (conflict.target() instanceof PlanId inactive && targets.contains(inactive)) {
+        rejectPlans(List.of(inactive));
       } else if (!addReplaceableFlight(conflict)) {
         return new Choice(List.of(), ownConflict);
       }
@@ -157,9 +166,20 @@ PreemptionSearch(SkywayClient client, Plan emergency) { this.client = client; th
           && acceptZones(
               IntStream.of(Zones.listPlanZones(id, member, List.of(), client.getAirspace())))) {
         try {
- if (!FlightStartReader.hasStarted(client, id, member, Objects.requireNonNull(saved.filedAt()))) { targets.add(id); return true; }
- } catch (RequestException error) { if (error.getCode() != ErrorCode.UNAVAILABLE) { throw error; } unverifiedId = id; } } }
-if (unverifiedId != null) {
+          if (!FlightStartReader.hasStarted(
+              client, id, member, Objects.requireNonNull(saved.filedAt()))) {
+            targets.add(id);
+            return true;
+          }
+        } catch (RequestException error) {
+          if (error.getCode() != ErrorCode.UNAVAILABLE) {
+            throw error;
+          }
+          unverifiedId = id;
+        }
+      }
+    }
+    if (unverifiedId != null) {
       throw new RequestException(
           ErrorCode.UNAVAILABLE,
           "no node can tell whether flight %s has started; submit the emergency again"
@@ -168,18 +188,31 @@ if (unverifiedId != null) {
     return false;
   }
 
+  private void rejectPlans(List<PlanId> ids) {
+    rejectedIds.addAll(ids);
+    targets.removeAll(ids);
+  }
 
- private void rejectPlans(List<PlanId> ids) { rejectedIds.addAll(ids); targets.removeAll(ids); }
+  private void removeRedundantTargets() {
+    for (PlanId target : List.copyOf(targets)) {
+      CheckAnswer answer =
+          checkTargets(targets.stream().filter(other -> !other.equals(target)).toList());
+      if (answer != null && answer.status() == PlanStatus.ADMITTED) {
+        targets.remove(target);
+      }
+    }
+  }
 
- private void removeRedundantTargets() {
- for (PlanId target : List.copyOf(targets)) {
- CheckAnswer answer = checkTargets(targets.stream().filter(other -> !other.equals(target)).toList());
- if (answer != null && answer.status() == PlanStatus.ADMITTED) { targets.remove(target); } }
- }
-
- /** Returns the emergency's verdict with {@code chosenIds}, or null if one of them has started. */
- private @Nullable CheckAnswer checkTargets(List<PlanId> chosenIds) {
- try { return client.checkPlan(PreemptionPlans.createPlan(emergency, DRY_RUN_RETRY_COUNT, chosenIds));
- } catch (RequestException error) { if (error.getCode() != ErrorCode.INVALID_REQUEST || chosenIds.isEmpty()) { throw error; } return null; }
- }
+  /** Returns the emergency's verdict with {@code chosenIds}, or null if one of them has started. */
+  private @Nullable CheckAnswer checkTargets(List<PlanId> chosenIds) {
+    try {
+      return client.checkPlan(
+          PreemptionPlans.createPlan(emergency, DRY_RUN_RETRY_COUNT, chosenIds));
+    } catch (RequestException error) {
+      if (error.getCode() != ErrorCode.INVALID_REQUEST || chosenIds.isEmpty()) {
+        throw error;
+      }
+      return null;
+    }
+  }
 }

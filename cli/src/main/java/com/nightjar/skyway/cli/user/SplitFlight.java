@@ -1,13 +1,14 @@
 package com.nightjar.skyway.cli.user;
 
-import java.util.ArrayList;
 import com.nightjar.skyway.model.Airspace;
-import java.util.List;
 import com.nightjar.skyway.model.FlightParts;
 import com.nightjar.skyway.model.Plan;
+import java.util.ArrayList;
+import java.util.List;
+
 /** Groups the parts of split flights. */
 final class SplitFlight {
- private SplitFlight() {}
+  private SplitFlight() {}
 
   /** Returns {@code plans} in order, with the parts of each split flight in one list. */
   static List<List<Plan>> groupParts(List<Plan> plans, Airspace airspace) {

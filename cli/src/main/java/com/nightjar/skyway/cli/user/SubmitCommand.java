@@ -105,7 +105,10 @@ public final class SubmitCommand implements Callable<Integer> {
               "--preempt needs \"emergency\": true, which plan \"%s\" lacks", plan.reference());
         }
       }
-      if (maxDelaySeconds != null && (isDryRun || isPreempting)) { throw new UsageException("--max-delay-s excludes --dry-run and --preempt"); }return processPlans(client, plans);
+      if (maxDelaySeconds != null && (isDryRun || isPreempting)) {
+        throw new UsageException("--max-delay-s excludes --dry-run and --preempt");
+      }
+      return processPlans(client, plans);
     }
   }
 
@@ -114,14 +117,18 @@ public final class SubmitCommand implements Callable<Integer> {
     Deque<Plan> unsentPlans = new ArrayDeque<>(plans);
     Deque<CompletableFuture<Report>> reports = new ArrayDeque<>();
     AtomicBoolean isStopped = new AtomicBoolean();
-    
+
     int worstRank = 0;
     boolean hasExclusion = false;
     do {
       while (!unsentPlans.isEmpty() && reports.size() < concurrency && !isStopped.get()) {
-        Plan plan = unsentPlans.remove(); reports.add(client.callAsync(() -> processPlan(client, plan, isStopped))); } Report report = reports.remove().join();output.printAnswer(report.json(), report.lines());
-        hasExclusion |= report.json().has("conflict") && !isDryRun;
-        worstRank = Math.max(worstRank, EXIT_CODE_ORDER.indexOf(report.exitCode()));
+        Plan plan = unsentPlans.remove();
+        reports.add(client.callAsync(() -> processPlan(client, plan, isStopped)));
+      }
+      Report report = reports.remove().join();
+      output.printAnswer(report.json(), report.lines());
+      hasExclusion |= report.json().has("conflict") && !isDryRun;
+      worstRank = Math.max(worstRank, EXIT_CODE_ORDER.indexOf(report.exitCode()));
     } while (!reports.isEmpty() || (!unsentPlans.isEmpty() && !isStopped.get()));
     if (hasExclusion) {
       output.printWarning(
@@ -135,17 +142,11 @@ public final class SubmitCommand implements Callable<Integer> {
     return EXIT_CODE_ORDER.get(worstRank);
   }
 
+  private Report processPlan(SkywayClient client, Plan plan, AtomicBoolean isStopped) {
 
-
-  private Report processPlan(
-      SkywayClient client,
-      Plan plan,
-      
-      AtomicBoolean isStopped) {
     try {
       if (isDryRun) {
-        Plan checked =
-            isPreempting ? new Preemption(client, plan).choosePlan() : plan;
+        Plan checked = isPreempting ? new Preemption(client, plan).choosePlan() : plan;
         CheckAnswer answer = client.checkPlan(checked);
         return createReport(checked, answer, answer.id(), answer.status(), answer.conflict());
       }

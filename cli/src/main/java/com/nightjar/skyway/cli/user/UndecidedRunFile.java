@@ -1,19 +1,18 @@
 package com.nightjar.skyway.cli.user;
 
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import com.nightjar.skyway.cli.UsageException;
 import com.nightjar.skyway.model.PlanId;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,18 +51,19 @@ final class UndecidedRunFile {
     if (lines.size() != 2) {
       return null;
     }
-    Run run =
-        new Run(
-            UsageException.parseId(lines.getFirst()),
-            Instant.parse(lines.get(1)));
+    Run run = new Run(UsageException.parseId(lines.getFirst()), Instant.parse(lines.get(1)));
     return run.time().plus(MAX_AGE).isAfter(now) ? run : null;
   }
 
   void writeRun(Run run) throws IOException {
     Path directory = Files.createDirectories(Objects.requireNonNull(path.getParent()));
- Path temporaryFile = Files.write(Files.createTempFile(directory, "amend", ".tmp"), List.of(run.flightId().toString(), run.time().toString()), StandardOpenOption.SYNC);
- Files.move(temporaryFile, path, StandardCopyOption.ATOMIC_MOVE);
-}
+    Path temporaryFile =
+        Files.write(
+            Files.createTempFile(directory, "amend", ".tmp"),
+            List.of(run.flightId().toString(), run.time().toString()),
+            StandardOpenOption.SYNC);
+    Files.move(temporaryFile, path, StandardCopyOption.ATOMIC_MOVE);
+  }
 
   void deleteRun() throws IOException {
     if (Files.exists(path)) {

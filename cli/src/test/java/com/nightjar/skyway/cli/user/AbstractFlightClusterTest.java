@@ -3,13 +3,10 @@ package com.nightjar.skyway.cli.user;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.nightjar.skyway.cli.CommandResult;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.Amendments;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Cells;
-import com.nightjar.skyway.model.Constraint;
-import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
@@ -23,7 +20,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.TestInstance;
@@ -50,8 +46,6 @@ abstract class AbstractFlightClusterTest {
     clients.close();
     cluster.nodes.stopAllNodes();
   }
-
-
 
   PlanId delayFlight(PlanId id) {
     return clients
@@ -92,23 +86,31 @@ abstract class AbstractFlightClusterTest {
     }
   }
 
+  /** Returns a flight in 4 layers of 91 cells for 25 minutes. */
+  static Plan createSurvey(int latitude, long startOffsetSeconds) {
+    long startSeconds = Instant.now().getEpochSecond() / 60 * 60 + startOffsetSeconds;
+    Reservation area =
+        new Reservation(
+            createDisk(latitude, 5),
+            0b1111,
+            Window.ofSeconds(startSeconds, startSeconds + 25 * 60));
+    return new Plan(
+        "operator-" + latitude,
+        "survey",
+        1,
+        Noise.UNSTATED,
+        false,
+        List.of(area),
+        List.of(),
+        List.of());
+  }
 
-
-
-
-
-
-/** Returns a flight in 4 layers of 91 cells for 25 minutes. */
- static Plan createSurvey(int latitude, long startOffsetSeconds) {
- long startSeconds = Instant.now().getEpochSecond() / 60 * 60 + startOffsetSeconds;
- Reservation area = new Reservation(createDisk(latitude, 5), 0b1111, Window.ofSeconds(startSeconds, startSeconds + 25 * 60));
- return new Plan("operator-" + latitude, "survey", 1, Noise.UNSTATED, false, List.of(area), List.of(), List.of());
- }
-
- static CellSet createDisk(int latitude, int ringCount) {
- return CellSet.of(Cells.H3.gridDisk(Cells.H3.latLngToCell(latitude, -100, 9), ringCount).stream().mapToLong(Long::longValue).toArray());
- }
-
+  static CellSet createDisk(int latitude, int ringCount) {
+    return CellSet.of(
+        Cells.H3.gridDisk(Cells.H3.latLngToCell(latitude, -100, 9), ringCount).stream()
+            .mapToLong(Long::longValue)
+            .toArray());
+  }
 
   /** Returns a flight that fills one triple of {@code survey}. */
   Plan createObstacle(Plan survey, boolean isEmergency) {
@@ -130,10 +132,6 @@ abstract class AbstractFlightClusterTest {
         List.of());
   }
 
-
-
-
-
   Plan shortenFlight(Plan survey) {
     long startSeconds = survey.findFlightWindow().getStartSeconds();
     return survey.withEffects(
@@ -143,16 +141,10 @@ abstract class AbstractFlightClusterTest {
         List.of());
   }
 
-
-
   PlanId readCurrentId(Plan survey) {
     PlanId id = authority.computePlanId(survey);
     return Objects.requireNonNullElse(authority.readPlan(id).current(), id);
   }
-
-
-
-
 
   /** Returns a flight that fills layer 0 of another cell in each slot. */
   static Plan createRoute(int latitude, long startOffsetSeconds, int slotCount) {

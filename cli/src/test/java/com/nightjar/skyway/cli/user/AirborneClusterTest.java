@@ -1,6 +1,5 @@
 package com.nightjar.skyway.cli.user;
 
-import com.nightjar.skyway.model.AmendRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +7,7 @@ import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.cli.CommandResult;
 import com.nightjar.skyway.client.SkywayClient;
+import com.nightjar.skyway.model.AmendRequest;
 import com.nightjar.skyway.model.Amendments;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Cells;
@@ -29,8 +29,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -112,60 +110,88 @@ class AirborneClusterTest {
         .hasMessageContaining("the same exit");
   }
 
+  /**
+   * In {@code steps}, E files the exit or amends it, C files the closure over the aircraft or
+   * amends it, and S files a smaller version of it.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "38.0, EC, -240",
+    "38.1, EC, 0",
+    "38.2, SEC, -240",
+    "38.3, ECECC, -60",
+    "38.4, CEEC, -240"
+  })
+  void currentPositionPassesClosureOverAircraftAndNoOther(
+      double latitude, String steps, int closureStartSeconds) {
+    CellSet present = getCells(latitude + 0.01);
+    CellSet next = getCells(latitude + 0.02);
+    CellSet beside = getCells(latitude + 0.03);
+    Window window = createWindow(closureStartSeconds, 3600);
+    Plan flight = createFlight("acme", steps, latitude, -240, 600);
+    List<Reservation> held = List.of(flight.reservations().getFirst(), createLeg(present));
+    PlanId id = submitAdmitted(acme, flight.withEffects(held, List.of(), List.of()));
+    submitFreeze(window, beside, List.of());
+    Instant now = Instant.ofEpochSecond(nowSeconds);
+    FreezeExit exit =
+        new FreezeExit(getCells(latitude).getCell(0), 1, createWindow(-180, 0).startNanos());
+    List<PlanId> closureIds = List.of();
+    for (int step : steps.chars().toArray()) {
+      if (step == 'E') {
+        id = acme.amendPlan(id, AmendRequest.ofDiversion(now, held).withExit(exit)).id();
+      } else {
+        closureIds =
+            List.of(
+                submitFreeze(
+                    window,
+                    step == 'S' ? next : CellSet.of(present.getCell(0), next.getCell(0)),
+                    closureIds));
+      }
+    }
+    FreezeExit currentExit =
+        exit.withCurrent(
+            new FreezeExit.Position(present.getCell(0), 1, createWindow(0, 1).startNanos()));
+    AmendRequest diversion =
+        AmendRequest.ofDiversion(now, List.of(createLeg(present), createLeg(next)));
+    Plan forged =
+        acme.prepareAmendments(acme.readPlan(id), now)
+            .leaveFreeze("forged", currentExit, List.of(createLeg(present), createLeg(beside)))
+            .withAnnotations(PlanAnnotations.NONE.withExitFreezeWindows(List.of(window)));
 
-
-
-
-
-
-
- /** In {@code steps}, E files the exit or amends it, C files the closure over the aircraft or amends it, and S files a smaller version of it. */
- @ParameterizedTest
- @CsvSource({"38.0, EC, -240", "38.1, EC, 0", "38.2, SEC, -240", "38.3, ECECC, -60", "38.4, CEEC, -240"})
- void currentPositionPassesClosureOverAircraftAndNoOther(double latitude, String steps, int closureStartSeconds) {
-  CellSet present = getCells(latitude + 0.01);
-  CellSet next = getCells(latitude + 0.02);
-  CellSet beside = getCells(latitude + 0.03);
-  Window window = createWindow(closureStartSeconds, 3600);
-  Plan flight = createFlight("acme", steps, latitude, -240, 600);
-  List<Reservation> held = List.of(flight.reservations().getFirst(), createLeg(present));
-  PlanId id = submitAdmitted(acme, flight.withEffects(held, List.of(), List.of()));
-  submitFreeze(window, beside, List.of());
-  Instant now = Instant.ofEpochSecond(nowSeconds);
-  FreezeExit exit = new FreezeExit(getCells(latitude).getCell(0), 1, createWindow(-180, 0).startNanos());
-  List<PlanId> closureIds = List.of();
-  for (int step : steps.chars().toArray()) {
-   if (step == 'E') { id = acme.amendPlan(id, AmendRequest.ofDiversion(now, held).withExit(exit)).id(); } else {
-    closureIds = List.of(submitFreeze(window, step == 'S' ? next : CellSet.of(present.getCell(0), next.getCell(0)), closureIds)); }
+    assertThat(acme.findAlternatives(forged, Duration.ZERO).delay()).isNull();
+    assertThat(acme.checkPlan(forged).conflict().rule()).isEqualTo(Rule.FREEZE);
+    assertThat(findFailedRule(acme, forged)).isEqualTo(Rule.FREEZE);
+    assertThat(acme.amendPlan(id, diversion).conflict().rule()).isEqualTo(Rule.FREEZE);
+    assertThat(acme.amendPlan(id, diversion.withExit(currentExit)).active()).isTrue();
   }
-  FreezeExit currentExit = exit.withCurrent(new FreezeExit.Position(present.getCell(0), 1, createWindow(0, 1).startNanos()));
-  AmendRequest diversion = AmendRequest.ofDiversion(now, List.of(createLeg(present), createLeg(next)));
-  Plan forged = acme.prepareAmendments(acme.readPlan(id), now).leaveFreeze("forged", currentExit, List.of(createLeg(present), createLeg(beside)))
-    .withAnnotations(PlanAnnotations.NONE.withExitFreezeWindows(List.of(window)));
 
-  assertThat(acme.findAlternatives(forged, Duration.ZERO).delay()).isNull();
-  assertThat(acme.checkPlan(forged).conflict().rule()).isEqualTo(Rule.FREEZE);
-  assertThat(findFailedRule(acme, forged)).isEqualTo(Rule.FREEZE);
-  assertThat(acme.amendPlan(id, diversion).conflict().rule()).isEqualTo(Rule.FREEZE);
-  assertThat(acme.amendPlan(id, diversion.withExit(currentExit)).active()).isTrue();
- }
+  @Test
+  void commandStatesLaterPositionOfExitAsCurrent() throws IOException {
+    PlanId id = submitAdmitted(acme, createFlight("acme", "two closures", 37.5, -120, 600));
+    for (double latitude : List.of(37.5, 37.51)) {
+      CellSet cells =
+          CellSet.of(getCells(latitude).getCell(0), getCells(latitude + 0.01).getCell(0));
+      submitFreeze(createWindow(0, 3600), cells, List.of());
+      String route =
+          cluster.writePlans(
+              createFlight("acme", "route", latitude, 0, 1)
+                  .withEffects(List.of(createLeg(cells)), List.of(), List.of()));
 
- @Test
- void commandStatesLaterPositionOfExitAsCurrent() throws IOException {
-  PlanId id = submitAdmitted(acme, createFlight("acme", "two closures", 37.5, -120, 600));
-  for (double latitude : List.of(37.5, 37.51)) {
-   CellSet cells = CellSet.of(getCells(latitude).getCell(0), getCells(latitude + 0.01).getCell(0));
-   submitFreeze(createWindow(0, 3600), cells, List.of());
-   String route = cluster.writePlans(createFlight("acme", "route", latitude, 0, 1).withEffects(List.of(createLeg(cells)), List.of(), List.of()));
+      CommandResult result =
+          cluster.runAs(
+              "acme",
+              "amend",
+              "--reference=two closures",
+              "--route=" + route,
+              "--exit-at=" + latitude + ",-100",
+              "--exit-altitude-m=45");
 
-   CommandResult result = cluster.runAs("acme", "amend", "--reference=two closures", "--route=" + route, "--exit-at=" + latitude + ",-100", "--exit-altitude-m=45");
-
-   assertThat(result.exitCode()).as("%s", result).isZero();
+      assertThat(result.exitCode()).as("%s", result).isZero();
+    }
+    assertThat(acme.readPlan(acme.readPlan(id).current()).plan().options().exit().listPositions())
+        .extracting(FreezeExit.Position::cell)
+        .containsExactly(getCells(37.5).getCell(0), getCells(37.51).getCell(0));
   }
-  assertThat(acme.readPlan(acme.readPlan(id).current()).plan().options().exit().listPositions()).extracting(FreezeExit.Position::cell)
-   .containsExactly(getCells(37.5).getCell(0), getCells(37.51).getCell(0));
- }
-
 
   @Test
   void exitPassesNoAmendmentOfOlderFreezeBesideItsPosition() {
@@ -348,18 +374,24 @@ class AirborneClusterTest {
         operator, reference, 4, Noise.UNSTATED, false, List.of(reservation), List.of(), List.of());
   }
 
-  private Reservation createLeg(CellSet cells) { return new Reservation(cells, 0b10, createWindow(0, 240)); }
+  private Reservation createLeg(CellSet cells) {
+    return new Reservation(cells, 0b10, createWindow(0, 240));
+  }
 
- private PlanId submitFreeze(Window window, CellSet cells, List<PlanId> targets) {
-  return submitAdmitted(authority, createFlight("authority", "closure", 0, 0, 1).withEffects(List.of(), List.of(new Constraint.Freeze(window, cells)), targets));
- }
+  private PlanId submitFreeze(Window window, CellSet cells, List<PlanId> targets) {
+    return submitAdmitted(
+        authority,
+        createFlight("authority", "closure", 0, 0, 1)
+            .withEffects(List.of(), List.of(new Constraint.Freeze(window, cells)), targets));
+  }
 
- private Window createWindow(long startOffsetSeconds, long endOffsetSeconds) {
+  private Window createWindow(long startOffsetSeconds, long endOffsetSeconds) {
     return Window.ofSeconds(nowSeconds + startOffsetSeconds, nowSeconds + endOffsetSeconds);
   }
 
   private Amendments createAmendments(PlanId id, Plan flight) {
-    return new Amendments(id, flight, Instant.EPOCH, Instant.ofEpochSecond(nowSeconds), acme.getAirspace());
+    return new Amendments(
+        id, flight, Instant.EPOCH, Instant.ofEpochSecond(nowSeconds), acme.getAirspace());
   }
 
   private static CellSet getCells(double latitude) {

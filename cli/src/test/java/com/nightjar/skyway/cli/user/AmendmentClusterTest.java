@@ -1,131 +1,184 @@
 package com.nightjar.skyway.cli.user;
 
-import com.nightjar.skyway.model.Amendment;
-import com.nightjar.skyway.model.RequestException;
-import com.nightjar.skyway.model.Window;
-import com.nightjar.skyway.model.Reservation;
-import com.nightjar.skyway.model.Constraint;
-import com.nightjar.skyway.model.PlanAnnotations;
-import com.nightjar.skyway.cli.CommandResult;
-import com.nightjar.skyway.api.AlternativesAnswer;
-import com.nightjar.skyway.model.AmendRequest;
-import java.util.List;
-import com.nightjar.skyway.model.CellSet;
-import com.nightjar.skyway.model.Plan;
-import com.nightjar.skyway.api.ListedPlan;
-import com.nightjar.skyway.model.PlanId;
-import com.nightjar.skyway.client.SkywayClient;
-import org.junit.jupiter.api.Test;
-import java.nio.charset.StandardCharsets;
-import com.nightjar.skyway.model.Rule;
-import java.util.stream.Stream;
-import java.time.Instant;
-import com.nightjar.skyway.model.Amendments;
-import com.nightjar.skyway.model.ErrorCode;
-import java.io.IOException;
-import com.nightjar.skyway.api.SubmitAnswer;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.time.Duration;
-import com.nightjar.skyway.server.grpc.PlanEncoder;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.nightjar.skyway.api.AlternativesAnswer;
+import com.nightjar.skyway.api.ListedPlan;
+import com.nightjar.skyway.api.SubmitAnswer;
+import com.nightjar.skyway.cli.CommandResult;
+import com.nightjar.skyway.client.SkywayClient;
+import com.nightjar.skyway.model.AmendRequest;
+import com.nightjar.skyway.model.Amendment;
+import com.nightjar.skyway.model.Amendments;
+import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.Constraint;
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanAnnotations;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.Reservation;
+import com.nightjar.skyway.model.Rule;
+import com.nightjar.skyway.model.Window;
+import com.nightjar.skyway.server.grpc.PlanEncoder;
 import com.nightjar.skyway.server.grpc.v1.SkywayProto;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 
 /** A change of a flight is atomic, happens once, and leaves no gap in what the flight holds. */
 class AmendmentClusterTest extends AbstractFlightClusterTest {
- @Test
- void resentRequestShiftsOnceAndLoserLearnsCurrentVersion() throws IOException {
-  Plan flight = createRoute(40, 1800, 5);
-  SkywayClient client = clients.getClient(flight.operator());
-  SubmitAnswer first = client.submitPlan(flight);
-  Instant now = Instant.ofEpochSecond(client.readServiceTime().getEpochSecond());
+  @Test
+  void resentRequestShiftsOnceAndLoserLearnsCurrentVersion() throws IOException {
+    Plan flight = createRoute(40, 1800, 5);
+    SkywayClient client = clients.getClient(flight.operator());
+    SubmitAnswer first = client.submitPlan(flight);
+    Instant now = Instant.ofEpochSecond(client.readServiceTime().getEpochSecond());
 
-  JsonNode shifted = postAmendment(client, first.id(), "{'as_of': '%s', 'shift_seconds': 90}".formatted(now));
-  SubmitAnswer resent = client.amendPlan(first.id(), AmendRequest.ofShift(now, 90));
-  SubmitAnswer loser = client.amendPlan(first.id(), AmendRequest.ofShift(now.plusMillis(1), 90));
+    JsonNode shifted =
+        postAmendment(client, first.id(), "{'as_of': '%s', 'shift_seconds': 90}".formatted(now));
+    SubmitAnswer resent = client.amendPlan(first.id(), AmendRequest.ofShift(now, 90));
+    SubmitAnswer loser = client.amendPlan(first.id(), AmendRequest.ofShift(now.plusMillis(1), 90));
 
-  assertThat(shifted.path("id").asText()).isEqualTo(resent.id().toString());
-  assertThat(loser.conflict().rule()).isEqualTo(Rule.TARGET_INACTIVE);
-  assertThat(loser.current()).isEqualTo(resent.id());
-  assertThat(List.of(first, resent, loser)).extracting(SubmitAnswer::originalId).containsOnly(first.id());
-  assertThat(client.findPlans(flight.operator(), "route")).hasSize(3).extracting(ListedPlan::originalId).containsOnly(first.id());
-  Plan saved = client.readPlan(resent.id()).plan();
-  assertThat(saved.findFlightWindow()).isEqualTo(flight.findFlightWindow().shiftWindow(90 * Window.NANOS_PER_SECOND));
-  assertThat(client.checkPlan(saved.withReference("unsaved")).originalId()).isEqualTo(first.id());
-  try (GrpcTestClient grpc = new GrpcTestClient(cluster, 1, cluster.signToken(flight.operator()))) {
-   SkywayProto.AmendRequest.Builder request = SkywayProto.AmendRequest.newBuilder().setId(first.id().toString()).setShiftSeconds(90);
-   request.getAsOfBuilder().setSeconds(now.getEpochSecond());
-   assertThat(List.of(grpc.stub.amendPlan(request.build()), grpc.stub.submitPlan(SkywayProto.SubmitRequest.newBuilder().setPlan(PlanEncoder.encodePlan(saved)).build())))
-    .allMatch(verdict -> verdict.getId().equals(resent.id().toString()))
-    .allMatch(verdict -> verdict.getOriginalId().equals(first.id().toString()));
+    assertThat(shifted.path("id").asText()).isEqualTo(resent.id().toString());
+    assertThat(loser.conflict().rule()).isEqualTo(Rule.TARGET_INACTIVE);
+    assertThat(loser.current()).isEqualTo(resent.id());
+    assertThat(List.of(first, resent, loser))
+        .extracting(SubmitAnswer::originalId)
+        .containsOnly(first.id());
+    assertThat(client.findPlans(flight.operator(), "route"))
+        .hasSize(3)
+        .extracting(ListedPlan::originalId)
+        .containsOnly(first.id());
+    Plan saved = client.readPlan(resent.id()).plan();
+    assertThat(saved.findFlightWindow())
+        .isEqualTo(flight.findFlightWindow().shiftWindow(90 * Window.NANOS_PER_SECOND));
+    assertThat(client.checkPlan(saved.withReference("unsaved")).originalId()).isEqualTo(first.id());
+    try (GrpcTestClient grpc =
+        new GrpcTestClient(cluster, 1, cluster.signToken(flight.operator()))) {
+      SkywayProto.AmendRequest.Builder request =
+          SkywayProto.AmendRequest.newBuilder().setId(first.id().toString()).setShiftSeconds(90);
+      request.getAsOfBuilder().setSeconds(now.getEpochSecond());
+      assertThat(
+              List.of(
+                  grpc.stub.amendPlan(request.build()),
+                  grpc.stub.submitPlan(
+                      SkywayProto.SubmitRequest.newBuilder()
+                          .setPlan(PlanEncoder.encodePlan(saved))
+                          .build())))
+          .allMatch(verdict -> verdict.getId().equals(resent.id().toString()))
+          .allMatch(verdict -> verdict.getOriginalId().equals(first.id().toString()));
+    }
   }
- }
 
- @Test
- void refusesFutureTimeAmbiguousChangeAndOtherOperatorsFlight() throws IOException {
-  Plan flight = createRoute(41, -120, 9);
-  SkywayClient client = clients.getClient(flight.operator());
-  PlanId id = client.submitPlan(flight).id();
-  Instant now = client.readServiceTime();
+  @Test
+  void refusesFutureTimeAmbiguousChangeAndOtherOperatorsFlight() throws IOException {
+    Plan flight = createRoute(41, -120, 9);
+    SkywayClient client = clients.getClient(flight.operator());
+    PlanId id = client.submitPlan(flight).id();
+    Instant now = client.readServiceTime();
 
-  assertThatThrownBy(() -> client.amendPlan(id, AmendRequest.ofShift(now.plusSeconds(60), 1))).hasMessageContaining("as_of is");
-  assertThatThrownBy(() -> postAmendment(client, id, "{'as_of': '%1$s', 'shift_seconds': 1, 'release_after': '%1$s'}".formatted(now))).hasMessageContaining("exactly one of");
-  try (SkywayClient other = SkywayClient.connect(cluster.createConfig("other", 1))) {
-   assertThatThrownBy(() -> other.amendPlan(id, AmendRequest.ofShift(now, -3600))).hasMessageContaining("another operator").hasMessageNotContaining(flight.operator());
+    assertThatThrownBy(() -> client.amendPlan(id, AmendRequest.ofShift(now.plusSeconds(60), 1)))
+        .hasMessageContaining("as_of is");
+    assertThatThrownBy(() ->
+            postAmendment(
+                client,
+                id,
+                "{'as_of': '%1$s', 'shift_seconds': 1, 'release_after': '%1$s'}".formatted(now)))
+        .hasMessageContaining("exactly one of");
+    try (SkywayClient other = SkywayClient.connect(cluster.createConfig("other", 1))) {
+      assertThatThrownBy(() -> other.amendPlan(id, AmendRequest.ofShift(now, -3600)))
+          .hasMessageContaining("another operator")
+          .hasMessageNotContaining(flight.operator());
+    }
+    assertThat(
+            client
+                .amendPlan(id, AmendRequest.ofShift(client.readServiceTime().plusMillis(2500), 1))
+                .active())
+        .isTrue();
   }
-  assertThat(client.amendPlan(id, AmendRequest.ofShift(client.readServiceTime().plusMillis(2500), 1)).active()).isTrue();
- }
 
- @Test
- void flightAtLimitOfTriplesShiftsByAnyDuration() {
-  Plan survey = createSurvey(42, 1800);
-  SkywayClient client = clients.getClient(survey.operator());
-  long startSeconds = survey.findFlightWindow().getStartSeconds();
-  Window window = Window.ofSeconds(startSeconds, startSeconds + 99 * 60);
-  CellSet cells = CellSet.of(createDisk(42, 60).stream().limit(10_000).toArray());
-  Reservation area = new Reservation(cells, 1, window);
-  Reservation excess = new Reservation(CellSet.of(cells.getCell(0)), 0b10, Window.ofSeconds(startSeconds, startSeconds + 1));
-  PlanId id = client.submitPlan(survey.withEffects(List.of(area), List.of(), List.of())).id();
+  @Test
+  void flightAtLimitOfTriplesShiftsByAnyDuration() {
+    Plan survey = createSurvey(42, 1800);
+    SkywayClient client = clients.getClient(survey.operator());
+    long startSeconds = survey.findFlightWindow().getStartSeconds();
+    Window window = Window.ofSeconds(startSeconds, startSeconds + 99 * 60);
+    CellSet cells = CellSet.of(createDisk(42, 60).stream().limit(10_000).toArray());
+    Reservation area = new Reservation(cells, 1, window);
+    Reservation excess =
+        new Reservation(
+            CellSet.of(cells.getCell(0)), 0b10, Window.ofSeconds(startSeconds, startSeconds + 1));
+    PlanId id = client.submitPlan(survey.withEffects(List.of(area), List.of(), List.of())).id();
 
-  for (long shiftSeconds : List.of(1L, 90L, -90L, -2400L, 90L)) {
-   id = client.amendPlan(id, AmendRequest.ofShift(client.readServiceTime(), shiftSeconds)).id();
-   window = window.shiftWindow(shiftSeconds * Window.NANOS_PER_SECOND);
-   assertThat(client.readPlan(id).active()).isTrue();
-   assertThat(Amendment.listRoute(client.readPlan(id).plan())).containsExactly(new Reservation(cells, 1, window));
+    for (long shiftSeconds : List.of(1L, 90L, -90L, -2400L, 90L)) {
+      id = client.amendPlan(id, AmendRequest.ofShift(client.readServiceTime(), shiftSeconds)).id();
+      window = window.shiftWindow(shiftSeconds * Window.NANOS_PER_SECOND);
+      assertThat(client.readPlan(id).active()).isTrue();
+      assertThat(Amendment.listRoute(client.readPlan(id).plan()))
+          .containsExactly(new Reservation(cells, 1, window));
+    }
+    PlanId lastId = id;
+    assertThatThrownBy(() ->
+            client.amendPlan(
+                lastId, AmendRequest.ofDiversion(client.readServiceTime(), List.of(area, excess))))
+        .isInstanceOfSatisfying(
+            RequestException.class,
+            error -> assertThat(error.getCode()).isEqualTo(ErrorCode.LIMIT_EXCEEDED));
   }
-  PlanId lastId = id;
-  assertThatThrownBy(() -> client.amendPlan(lastId, AmendRequest.ofDiversion(client.readServiceTime(), List.of(area, excess))))
-   .isInstanceOfSatisfying(RequestException.class, error -> assertThat(error.getCode()).isEqualTo(ErrorCode.LIMIT_EXCEEDED));
- }
 
- @Test
- void excludedEmergencyWithdrawsNobody() throws IOException {
-  List<Plan> flights = List.of(createRoute(43, 1800, 1), createRoute(44, 1800, 1));
-  List<PlanId> ids = flights.stream().map(flight -> clients.submitPlan(flight).id()).toList();
-  Plan emergency = createObstacle(createSurvey(43, 1800), true).withReference("search")
-   .withEffects(Stream.of(43, 44).map(latitude -> createSurvey(latitude, 1740).reservations().getFirst()).toList(), List.of(), List.of());
-  Plan obstacle = createObstacle(createSurvey(44, 1200), true);
+  @Test
+  void excludedEmergencyWithdrawsNobody() throws IOException {
+    List<Plan> flights = List.of(createRoute(43, 1800, 1), createRoute(44, 1800, 1));
+    List<PlanId> ids = flights.stream().map(flight -> clients.submitPlan(flight).id()).toList();
+    Plan emergency =
+        createObstacle(createSurvey(43, 1800), true)
+            .withReference("search")
+            .withEffects(
+                Stream.of(43, 44)
+                    .map(latitude -> createSurvey(latitude, 1740).reservations().getFirst())
+                    .toList(),
+                List.of(),
+                List.of());
+    Plan obstacle = createObstacle(createSurvey(44, 1200), true);
 
-  CommandResult result = clients.createProxy("authority", plan -> { if (plan.replaces().containsAll(ids)) { clients.submitPlan(obstacle); } })
-   .runCommand("submit", "--preempt", cluster.writePlans(emergency));
+    CommandResult result =
+        clients
+            .createProxy(
+                "authority",
+                plan -> {
+                  if (plan.replaces().containsAll(ids)) {
+                    clients.submitPlan(obstacle);
+                  }
+                })
+            .runCommand("submit", "--preempt", cluster.writePlans(emergency));
 
-  assertThat(result.exitCode()).as("%s", result).isEqualTo(Output.EXIT_NOT_ADMITTED);
-  assertThat(authority.readPlan(authority.computePlanId(obstacle)).active()).isTrue();
-  assertThat(ids).allMatch(id -> authority.readPlan(id).active());
- }
+    assertThat(result.exitCode()).as("%s", result).isEqualTo(Output.EXIT_NOT_ADMITTED);
+    assertThat(authority.readPlan(authority.computePlanId(obstacle)).active()).isTrue();
+    assertThat(ids).allMatch(id -> authority.readPlan(id).active());
+  }
 
- @Test
- void refusesNewPartAndIgnoresStatedStart() {
-  Plan flight = createRoute(45, 1800, 1);
-  PlanId id = authority.computePlanId(flight);
-  Plan linked = flight.withAnnotations(PlanAnnotations.NONE.withFlightParts(List.of(id)));
+  @Test
+  void refusesNewPartAndIgnoresStatedStart() {
+    Plan flight = createRoute(45, 1800, 1);
+    PlanId id = authority.computePlanId(flight);
+    Plan linked = flight.withAnnotations(PlanAnnotations.NONE.withFlightParts(List.of(id)));
 
-  assertThatThrownBy(() -> clients.submitPlan(linked)).hasMessageContaining("flight_parts is set");
-  clients.submitPlan(flight.withAnnotations(PlanAnnotations.NONE.withFlightStart(0L).withExtendedParts(List.of(id))));
+    assertThatThrownBy(() -> clients.submitPlan(linked))
+        .hasMessageContaining("flight_parts is set");
+    clients.submitPlan(
+        flight.withAnnotations(
+            PlanAnnotations.NONE.withFlightStart(0L).withExtendedParts(List.of(id))));
 
-  assertThat(authority.readPlan(id).plan()).isEqualTo(flight);
-  assertThat(clients.submitPlan(linked).active()).isTrue();
- }
+    assertThat(authority.readPlan(id).plan()).isEqualTo(flight);
+    assertThat(clients.submitPlan(linked).active()).isTrue();
+  }
 
   @Test
   void twoShiftsOfAirborneFlightEqualTheirSum() throws IOException {
@@ -270,8 +323,12 @@ class AmendmentClusterTest extends AbstractFlightClusterTest {
     assertThat(cluster.runAs("authority", "submit", "--preempt", file).exitCode()).isZero();
   }
 
- /** {@code body} has single quotes for double ones. */
- private JsonNode postAmendment(SkywayClient client, PlanId id, String body) {
-  return client.callNode(cluster.cluster.getTopology().nodes().getFirst(), "/v1/plans/" + id + "/amend", body.replace('\'', '"').getBytes(StandardCharsets.UTF_8), JsonNode.class);
- }
+  /** {@code body} has single quotes for double ones. */
+  private JsonNode postAmendment(SkywayClient client, PlanId id, String body) {
+    return client.callNode(
+        cluster.cluster.getTopology().nodes().getFirst(),
+        "/v1/plans/" + id + "/amend",
+        body.replace('\'', '"').getBytes(StandardCharsets.UTF_8),
+        JsonNode.class);
+  }
 }

@@ -1,20 +1,20 @@
 package com.nightjar.skyway.cli.user;
 
-import com.nightjar.skyway.model.PlanId;
-import com.nightjar.skyway.api.JsonInput;
-import com.nightjar.skyway.server.flight.AmendCall;
-import com.nightjar.skyway.api.PlanAnswer;
-import com.nightjar.skyway.model.Amendments;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.ErrorAnswer;
+import com.nightjar.skyway.api.JsonInput;
+import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.api.PlanReader;
 import com.nightjar.skyway.cli.CommandResult;
 import com.nightjar.skyway.client.SkywayClient;
+import com.nightjar.skyway.model.Amendments;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Topology;
+import com.nightjar.skyway.server.flight.AmendCall;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -80,7 +80,11 @@ record SubmissionProxy(
         beforeSubmission.accept(new PlanReader(client.getAirspace().getConfig()).parsePlan(body));
       }
       if (body != null && exchange.getRequestURI().getPath().endsWith("/amend")) {
- beforeSubmission.accept(createAmendment(PlanId.parseId(exchange.getRequestURI().getPath().split("/", -1)[3]), body)); } String target = exchange.getRequestURI().toString();
+        beforeSubmission.accept(
+            createAmendment(
+                PlanId.parseId(exchange.getRequestURI().getPath().split("/", -1)[3]), body));
+      }
+      String target = exchange.getRequestURI().toString();
       answer = rewriteAnswer.apply(target, client.callNode(node, target, body, JsonNode.class));
     } catch (RequestException error) {
       statusCode = error.getCode().getHttpStatus();
@@ -96,11 +100,11 @@ record SubmissionProxy(
     }
   }
 
-
- private Plan createAmendment(PlanId id, byte[] body) {
- PlanReader reader = new PlanReader(client.getAirspace().getConfig());
- AmendCall call = JsonInput.parseDocument(body, input -> AmendCall.readCall(input, reader));
- PlanAnswer version = client.readPlan(id);
- return Amendments.applyRequest(call.request(), id, version.plan(), version.filedAt(), client.getAirspace());
- }
+  private Plan createAmendment(PlanId id, byte[] body) {
+    PlanReader reader = new PlanReader(client.getAirspace().getConfig());
+    AmendCall call = JsonInput.parseDocument(body, input -> AmendCall.readCall(input, reader));
+    PlanAnswer version = client.readPlan(id);
+    return Amendments.applyRequest(
+        call.request(), id, version.plan(), version.filedAt(), client.getAirspace());
+  }
 }

@@ -26,15 +26,14 @@ import org.junit.jupiter.api.Test;
 class SuspendedFlightClusterTest extends AbstractFlightClusterTest {
   @Test
   void landsFlightEarlyAndDeclaresOverstay() throws IOException {
-    Plan survey = createSurvey(20, -60); clients.submitPlan(survey);String operator = suspendOperator(survey);
+    Plan survey = createSurvey(20, -60);
+    clients.submitPlan(survey);
+    String operator = suspendOperator(survey);
 
     assertThat(cluster.runAs(operator, "flights").output()).contains("survey");
     CommandResult release =
         cluster.runAs(
-            operator,
-            "amend",
-            authority.computePlanId(survey).toString(),
-            "--release-after=+5m");
+            operator, "amend", authority.computePlanId(survey).toString(), "--release-after=+5m");
     CommandResult declaration =
         cluster.runAs(operator, "declare", "--reference=survey", "--at=20,-100");
     CommandResult cancellation =
@@ -53,8 +52,7 @@ class SuspendedFlightClusterTest extends AbstractFlightClusterTest {
         survey.withEffects(
             List.of(new Reservation(CellSet.of(cell), 1, area.window())), List.of(), List.of());
     PlanId id = clients.submitPlan(flight).id();
-    PlanId laterId =
-        clients.submitPlan(shortenFlight(createSurvey(21, 7200))).id();
+    PlanId laterId = clients.submitPlan(shortenFlight(createSurvey(21, 7200))).id();
     SkywayClient client = clients.getClient(suspendOperator(flight));
     Amendments amendments = client.prepareAmendments(id);
     long nowSeconds = client.readServiceTime().getEpochSecond();

@@ -3,21 +3,28 @@ package com.nightjar.skyway.model;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /**
  * A change of one version of a flight. The same request for the same version gives the same plan.
  *
- * @param asOf the time at which the change was decided. The plan omits the slots that had ended by then
+ * @param asOf the time at which the change was decided. The plan omits the slots that had ended by
+ *     then
  * @param exit null to keep the exit of the version, if it has one
  * @param reference null to keep the reference of the version
  */
-public record AmendRequest(Instant asOf, Change change, @Nullable FreezeExit exit, @Nullable String reference) {
+public record AmendRequest(
+    Instant asOf, Change change, @Nullable FreezeExit exit, @Nullable String reference) {
   /** What a request changes. */
   public sealed interface Change {}
 
   /** Moves the whole route and the plan's constraints by {@code seconds}, which may be negative. */
   public record Shift(long seconds) implements Change {
     public Shift {
-      PlanValidator.requireRange("shift_seconds", seconds, -PlanValidator.MAX_FUTURE_SECONDS, PlanValidator.MAX_FUTURE_SECONDS);
+      PlanValidator.requireRange(
+          "shift_seconds",
+          seconds,
+          -PlanValidator.MAX_FUTURE_SECONDS,
+          PlanValidator.MAX_FUTURE_SECONDS);
     }
   }
 
@@ -40,7 +47,8 @@ public record AmendRequest(Instant asOf, Change change, @Nullable FreezeExit exi
   }
 
   public static AmendRequest ofDiversion(Instant asOf, List<Reservation> reservations) {
-    return new AmendRequest(asOf, new Diversion(reservations, /* startsInAir= */ false), null, null);
+    return new AmendRequest(
+        asOf, new Diversion(reservations, /* startsInAir= */ false), null, null);
   }
 
   public AmendRequest withChange(Change newChange) {

@@ -5,7 +5,6 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -26,12 +25,12 @@ public final class FlightStarts {
   /** The search for one flight. */
   private static final class Search {
     final String operator;
-    
+
     long startNanos;
     int targetCount;
 
-    Search(String operator,  long startNanos) {
-      
+    Search(String operator, long startNanos) {
+
       this.operator = operator;
       this.startNanos = startNanos;
     }
@@ -54,7 +53,9 @@ public final class FlightStarts {
   }
 
   public void addFlight(PlanId id, Plan plan, long filedMicros) {
-    if (plan.findFlightStartNanos() instanceof Long startNanos) { Search search = new Search(plan.operator(), startNanos);searchById.put(id, search);
+    if (plan.findFlightStartNanos() instanceof Long startNanos) {
+      Search search = new Search(plan.operator(), startNanos);
+      searchById.put(id, search);
       enqueueTargets(search, plan, filedMicros);
     }
   }
@@ -109,6 +110,4 @@ public final class FlightStarts {
       plan.replaces().forEach(id -> unreadTargets.add(new Target(search, id, filedNanos)));
     }
   }
-
-
 }

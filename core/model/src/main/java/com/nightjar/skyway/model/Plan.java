@@ -215,9 +215,11 @@ public record Plan(
   }
 
   /** Returns the plan without the annotations that only saved plans of format 3 may have. */
- public Plan omitObsoleteAnnotations() { return withAnnotations(options.annotations().omitObsoleteFields()); }
+  public Plan omitObsoleteAnnotations() {
+    return withAnnotations(options.annotations().omitObsoleteFields());
+  }
 
- public Plan withAnnotations(PlanAnnotations newAnnotations) {
+  public Plan withAnnotations(PlanAnnotations newAnnotations) {
     return withOptions(options.withAnnotations(newAnnotations));
   }
 

@@ -37,15 +37,23 @@ public record PlanAnnotations(
           null, List.of(), null, List.of(), List.of(), false, null, List.of(), null);
 
   public boolean hasObsoleteFields() {
- return flightStartNanos != null || !exitFreezeWindows.isEmpty() || totalShiftNanos != null || !extendedParts.isEmpty();
- }
+    return flightStartNanos != null
+        || !exitFreezeWindows.isEmpty()
+        || totalShiftNanos != null
+        || !extendedParts.isEmpty();
+  }
 
- /** Keeps {@link #flightParts}, so that a new part is refused instead of taken for a whole flight. */
- PlanAnnotations omitObsoleteFields() {
- return withFlightStart(null).withExitFreezeWindows(List.of()).withTotalShift(null).withExtendedParts(List.of());
- }
+  /**
+   * Keeps {@link #flightParts}, so that a new part is refused instead of taken for a whole flight.
+   */
+  PlanAnnotations omitObsoleteFields() {
+    return withFlightStart(null)
+        .withExitFreezeWindows(List.of())
+        .withTotalShift(null)
+        .withExtendedParts(List.of());
+  }
 
- public PlanAnnotations withFlightStart(@Nullable Long startNanos) {
+  public PlanAnnotations withFlightStart(@Nullable Long startNanos) {
     return new PlanAnnotations(
         startNanos,
         flightParts,

@@ -9,7 +9,6 @@ public final class PlanValidator {
   public static final int MAX_LABEL_LENGTH = 128;
   public static final int MAX_REASON_LENGTH = 512;
   public static final int MAX_UNITS = 1000;
-  
 
   public static final int MAX_CONSTRAINT_COUNT = 64;
 
@@ -277,8 +276,6 @@ public final class PlanValidator {
     }
     requireRange("constraints.at_least", constraint.atLeast(), 1, names.size());
   }
-
-
 
   static Instant formatTime(long unixNanos) {
     return Instant.EPOCH.plusNanos(unixNanos);

@@ -4,8 +4,8 @@ package com.nightjar.skyway.model;
 public record Window(long startNanos, long endNanos) implements Comparable<Window> {
   public static final long NANOS_PER_SECOND = 1_000_000_000L;
 
- /** The latest time that a request can state, in the year 2255. */
- public static final long MAX_UNIX_SECONDS = 9_000_000_000L;
+  /** The latest time that a request can state, in the year 2255. */
+  public static final long MAX_UNIX_SECONDS = 9_000_000_000L;
 
   /**
    * The end of an open-ended window: in the year 2261, after every time that a request can state.

@@ -80,7 +80,10 @@ class AirborneFlightTest {
   void shiftAndReleaseKeepUnitsAndNoiseAndOmitPassedSlots() {
     Amendments amendments = createAmendments(FLIGHT, 70);
 
-    assertThat(amendments.shiftFlight("route", Duration.ofMinutes(5)).withOptions(Plan.Options.DEFAULT))
+    assertThat(
+            amendments
+                .shiftFlight("route", Duration.ofMinutes(5))
+                .withOptions(Plan.Options.DEFAULT))
         .isEqualTo(addTarget(createRoute(2, 0, 70, 95)));
     assertThat(amendments.releaseRemainder("route", getTime(72)).withOptions(Plan.Options.DEFAULT))
         .isEqualTo(addTarget(createRoute(2, 0, 70, 72)));
@@ -161,7 +164,8 @@ class AirborneFlightTest {
     Plan leaving = fileExit(FLIGHT, new FreezeExit(CELLS.getFirst(), 0, getNanos(5)), 5);
     FreezeExit later = new FreezeExit(CELLS.getFirst(), 0, getNanos(14));
 
-    assertThat(fileExit(leaving, leaving.options().exit(), 14).options().exit()).isEqualTo(leaving.options().exit());
+    assertThat(fileExit(leaving, leaving.options().exit(), 14).options().exit())
+        .isEqualTo(leaving.options().exit());
     assertThatThrownBy(() -> fileExit(leaving, later, 24)).hasMessageContaining("the same exit");
     assertThatThrownBy(() -> fileExit(leaving, null, 24)).hasMessageContaining("the same exit");
     assertThat(fileExit(leaving, null, 25).options().exit()).isNull();
@@ -215,7 +219,10 @@ class AirborneFlightTest {
   }
 
   private static Plan fileExit(Plan flight, FreezeExit exit, int nowSlot) {
-    Plan plan = createAmendments(flight, nowSlot).replaceReservations("exit", flight.reservations()).withOptions(new Plan.Options(RuleVersion.CURRENT, exit, null, false));
+    Plan plan =
+        createAmendments(flight, nowSlot)
+            .replaceReservations("exit", flight.reservations())
+            .withOptions(new Plan.Options(RuleVersion.CURRENT, exit, null, false));
     FreezeExit.validateExit(plan, List.of(flight), getNanos(nowSlot), AIRSPACE);
     return plan;
   }

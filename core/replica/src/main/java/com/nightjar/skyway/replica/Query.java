@@ -16,7 +16,6 @@ import com.nightjar.skyway.model.Verdict;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.model.Zones;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -135,9 +134,7 @@ public sealed interface Query<T> {
    *
    * @param zones {@link Zones#listPlanZones}, or empty to ask every partition
    */
-  record DryRun(EncodedPlan plan, List<Integer> zones)
-      implements Query<Verdict> {
-    
+  record DryRun(EncodedPlan plan, List<Integer> zones) implements Query<Verdict> {
 
     public DryRun(EncodedPlan plan) {
       this(plan, List.of());

@@ -11,7 +11,6 @@ import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.model.Zones;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,8 +86,6 @@ public record Submission(
     return withLimits(until, authorizedVersion, hasScope);
   }
 
-
-
   /** Replacing a plan needs the scope that filing it does. */
   public static boolean needsConstraintScope(DecidedPlan target) {
     Plan plan = target.plan().decodePlan();
@@ -115,12 +112,10 @@ public record Submission(
             mayReplaceConstraints);
   }
 
-  private Submission withLimits(
-      long newUntil, long version, boolean hasConstraintScope) {
+  private Submission withLimits(long newUntil, long version, boolean hasConstraintScope) {
     return newUntil == until
             && version == authorizedVersion
             && hasConstraintScope == mayReplaceConstraints
-            
         ? this
         : new Submission(
             encodedPlan,

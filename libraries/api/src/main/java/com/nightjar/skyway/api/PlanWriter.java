@@ -1,7 +1,7 @@
 package com.nightjar.skyway.api;
 
-import com.nightjar.skyway.model.AmendRequest;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.nightjar.skyway.model.AmendRequest;
 import com.nightjar.skyway.model.Amendment;
 import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.Constraint;
@@ -33,23 +33,31 @@ public record PlanWriter(TimeFormat timeFormat, @Nullable AirspaceGrid grid) {
   }
 
   /** Returns the body of {@code POST /v1/plans/{id}/amend}. */
- public byte[] formatAmendRequest(AmendRequest request) {
- return JsonOutput.formatDocument(generator -> {
- generator.writeStartObject();
- generator.writeStringField("as_of", Rfc3339.formatTime(request.asOf()));
- switch (request.change()) {
- case AmendRequest.Shift shift -> generator.writeNumberField("shift_seconds", shift.seconds());
- case AmendRequest.Release release -> generator.writeStringField("release_after", Rfc3339.formatTime(release.after()));
- case AmendRequest.Diversion diversion -> { writeReservationsField(generator, "reservations", diversion.reservations());
-  generator.writeBooleanField("starts_in_air", diversion.startsInAir()); }
- }
- if (request.exit() instanceof FreezeExit exit) { writeExitField(generator, exit); }
- if (request.reference() instanceof String reference) { generator.writeStringField("reference", reference); }
- generator.writeEndObject();
- });
- }
+  public byte[] formatAmendRequest(AmendRequest request) {
+    return JsonOutput.formatDocument(generator -> {
+      generator.writeStartObject();
+      generator.writeStringField("as_of", Rfc3339.formatTime(request.asOf()));
+      switch (request.change()) {
+        case AmendRequest.Shift shift ->
+            generator.writeNumberField("shift_seconds", shift.seconds());
+        case AmendRequest.Release release ->
+            generator.writeStringField("release_after", Rfc3339.formatTime(release.after()));
+        case AmendRequest.Diversion diversion -> {
+          writeReservationsField(generator, "reservations", diversion.reservations());
+          generator.writeBooleanField("starts_in_air", diversion.startsInAir());
+        }
+      }
+      if (request.exit() instanceof FreezeExit exit) {
+        writeExitField(generator, exit);
+      }
+      if (request.reference() instanceof String reference) {
+        generator.writeStringField("reference", reference);
+      }
+      generator.writeEndObject();
+    });
+  }
 
- public void writePlan(JsonGenerator generator, Plan plan) throws IOException {
+  public void writePlan(JsonGenerator generator, Plan plan) throws IOException {
     generator.writeStartObject();
     generator.writeStringField("operator", plan.operator());
     generator.writeStringField("reference", plan.reference());
@@ -175,8 +183,8 @@ public record PlanWriter(TimeFormat timeFormat, @Nullable AirspaceGrid grid) {
   }
 
   /** Writes nothing if {@code reservations} is empty. */
-  private void writeReservationsField(JsonGenerator generator, String name, List<Reservation> reservations)
-      throws IOException {
+  private void writeReservationsField(
+      JsonGenerator generator, String name, List<Reservation> reservations) throws IOException {
     if (!reservations.isEmpty()) {
       generator.writeArrayFieldStart(name);
       for (Reservation reservation : reservations) {

@@ -1,7 +1,5 @@
 package com.nightjar.skyway.client;
 
-import com.nightjar.skyway.model.AmendRequest;
-import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.Consistency;
 import com.nightjar.skyway.api.FlightAnswer;
@@ -9,8 +7,10 @@ import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.PlanWriter;
 import com.nightjar.skyway.api.SubmitAnswer;
+import com.nightjar.skyway.model.AmendRequest;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.RequestException;
 import java.time.Duration;
 import java.util.Map;
@@ -75,15 +75,24 @@ final class PlanSubmitter implements AutoCloseable {
   }
 
   SubmitAnswer amendPlan(PlanId id, AmendRequest request) {
- long deadlineNanos = acquirePermit();
- try {
- SubmitAnswer answer = sendSubmission(id, "/v1/plans/" + id + "/amend", PlanWriter.DEFAULT.formatAmendRequest(request), deadlineNanos);
- if (answer.replacedBy() instanceof PlanId replacedBy) { throw new InactivePlanException(answer.id(), replacedBy, answer.current(), answer); }
- return answer;
- } finally { inFlightPermits.release(); }
- }
+    long deadlineNanos = acquirePermit();
+    try {
+      SubmitAnswer answer =
+          sendSubmission(
+              id,
+              "/v1/plans/" + id + "/amend",
+              PlanWriter.DEFAULT.formatAmendRequest(request),
+              deadlineNanos);
+      if (answer.replacedBy() instanceof PlanId replacedBy) {
+        throw new InactivePlanException(answer.id(), replacedBy, answer.current(), answer);
+      }
+      return answer;
+    } finally {
+      inFlightPermits.release();
+    }
+  }
 
- <T> CompletableFuture<T> callAsync(Supplier<T> call) {
+  <T> CompletableFuture<T> callAsync(Supplier<T> call) {
     try {
       return CompletableFuture.supplyAsync(call, executor);
     } catch (RejectedExecutionException _) {
@@ -115,7 +124,13 @@ final class PlanSubmitter implements AutoCloseable {
   /** Releases the permit that the caller acquired. */
   private SubmitAnswer sendPlan(Plan plan, long deadlineNanos) {
     try {
-      SubmitAnswer answer = sendSubmission(caller.computePlanId(plan), "/v1/plans", PlanWriter.DEFAULT.formatPlan(plan), deadlineNanos);requireUnreplaced(plan, answer);
+      SubmitAnswer answer =
+          sendSubmission(
+              caller.computePlanId(plan),
+              "/v1/plans",
+              PlanWriter.DEFAULT.formatPlan(plan),
+              deadlineNanos);
+      requireUnreplaced(plan, answer);
       return answer;
     } finally {
       inFlightPermits.release();
@@ -123,15 +138,18 @@ final class PlanSubmitter implements AutoCloseable {
   }
 
   /** Sends {@code body} to the home shard of {@code routingId}, and waits for the verdict. */
- private SubmitAnswer sendSubmission(PlanId routingId, String path, byte[] body, long deadlineNanos) {
- // The node acknowledges within the attempt's timeout, even if the verdict is late.
- String target = ApiRequest.createTarget(path, "wait_ms", config.attemptTimeout().toMillis() / 2);
- SubmitAnswer answer = caller.sendWrite(routingId, target, body, SubmitAnswer.class, deadlineNanos);
- session.advanceToken(answer.session());
- return answer.status() == PlanStatus.PENDING ? pollVerdict(answer, deadlineNanos) : answer;
- }
+  private SubmitAnswer sendSubmission(
+      PlanId routingId, String path, byte[] body, long deadlineNanos) {
+    // The node acknowledges within the attempt's timeout, even if the verdict is late.
+    String target =
+        ApiRequest.createTarget(path, "wait_ms", config.attemptTimeout().toMillis() / 2);
+    SubmitAnswer answer =
+        caller.sendWrite(routingId, target, body, SubmitAnswer.class, deadlineNanos);
+    session.advanceToken(answer.session());
+    return answer.status() == PlanStatus.PENDING ? pollVerdict(answer, deadlineNanos) : answer;
+  }
 
- private static void requireUnreplaced(Plan plan, SubmitAnswer answer) {
+  private static void requireUnreplaced(Plan plan, SubmitAnswer answer) {
     // A bare cancellation keeps its effect when it is replaced.
     if (answer.replacedBy() != null && plan.findEnclosingWindow() != null) {
       throw new InactivePlanException(answer.id(), answer.replacedBy(), answer.current(), answer);

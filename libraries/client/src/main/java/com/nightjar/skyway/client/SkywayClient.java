@@ -1,9 +1,6 @@
 package com.nightjar.skyway.client;
 
-import java.util.Objects;
-import com.nightjar.skyway.model.AmendRequest;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.nightjar.skyway.api.AirspaceJson;
 import com.nightjar.skyway.api.AlternativesAnswer;
 import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.AreaRequest;
@@ -25,6 +22,7 @@ import com.nightjar.skyway.api.StateAnswer;
 import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.api.ViolationsAnswer;
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.AmendRequest;
 import com.nightjar.skyway.model.Amendments;
 import com.nightjar.skyway.model.AreaSelection;
 import com.nightjar.skyway.model.CellSet;
@@ -39,6 +37,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -205,7 +204,9 @@ public final class SkywayClient implements AutoCloseable {
    *
    * @throws InactivePlanException as {@link #submitPlan} would
    */
-  public SubmitAnswer amendPlan(PlanId id, AmendRequest request) { return submitter.amendPlan(id, request); }
+  public SubmitAnswer amendPlan(PlanId id, AmendRequest request) {
+    return submitter.amendPlan(id, request);
+  }
 
   /** Reads a decided flight, and returns the builder of the plans that change it now. */
   public Amendments prepareAmendments(PlanId flightId) {
@@ -218,7 +219,12 @@ public final class SkywayClient implements AutoCloseable {
       throw new RequestException(
           ErrorCode.UNAVAILABLE, "plan " + flight.id() + " has no verdict yet");
     }
-    return new Amendments(flight.id(), plan, Objects.requireNonNull(flight.filedAt()), time, layout.getAirspace(plan));
+    return new Amendments(
+        flight.id(),
+        plan,
+        Objects.requireNonNull(flight.filedAt()),
+        time,
+        layout.getAirspace(plan));
   }
 
   /**
@@ -252,8 +258,6 @@ public final class SkywayClient implements AutoCloseable {
     return caller.sendSingleRoundRead("/v1/plans/" + id + "?consistency=local", PlanAnswer.class);
   }
 
-
-
   /** Returns the plans with these labels, in position order. */
   public List<ListedPlan> findPlans(String operator, String reference) {
     return listings.readPages(
@@ -279,10 +283,6 @@ public final class SkywayClient implements AutoCloseable {
   public List<ListedPlan> findLocalPlans(String operator, String reference) {
     return listings.readLocalPages(createLabelTarget(operator, reference));
   }
-
-
-
-
 
   private static String createLabelTarget(String operator, String reference) {
     return ApiRequest.createTarget(

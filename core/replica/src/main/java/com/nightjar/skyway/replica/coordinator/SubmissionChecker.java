@@ -1,7 +1,7 @@
 package com.nightjar.skyway.replica.coordinator;
 
-import com.nightjar.skyway.model.Amendments;
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.Amendments;
 import com.nightjar.skyway.model.ArchivedRange;
 import com.nightjar.skyway.model.Contingencies;
 import com.nightjar.skyway.model.DecidedPlan;
@@ -190,9 +190,7 @@ final class SubmissionChecker {
     resources
         .guard()
         .runComputation(
-            () ->
-                Submission.create(plan.decodePlan(), plan, airspace, session, 0, true)
-                    ,
+            () -> Submission.create(plan.decodePlan(), plan, airspace, session, 0, true),
             submission -> checkDeadline(submission, onValid, onSaved, handler),
             handler);
   }
@@ -268,7 +266,10 @@ final class SubmissionChecker {
   private Result checkOwnFields(Submission submission) {
     Result result = new Result(List.of(), submission.deadline());
     if (!submission.options().annotations().flightParts().isEmpty()) {
- return result.refuseNewPlan("flight_parts is set, expected the whole flight in one plan; import it again"); } Window window = submission.flightWindow();
+      return result.refuseNewPlan(
+          "flight_parts is set, expected the whole flight in one plan; import it again");
+    }
+    Window window = submission.flightWindow();
     return window == null
         ? result
         : result.addCheck(() -> PlanValidator.validateWindowEnd(window, getNowMicros()));
@@ -297,7 +298,8 @@ final class SubmissionChecker {
     Plan plan = submission.encodedPlan().decodePlan();
     List<Plan> contents = targets.stream().map(target -> target.plan().decodePlan()).toList();
     return new Result(targets, FilingDeadline.of(plan, contents, airspace))
-        .addCheck(() -> FreezeExit.validateExit(plan, contents, getNowNanos(), airspace)).addCheck(() -> Amendments.validateAsOf(plan, getNowNanos()));
+        .addCheck(() -> FreezeExit.validateExit(plan, contents, getNowNanos(), airspace))
+        .addCheck(() -> Amendments.validateAsOf(plan, getNowNanos()));
   }
 
   /** Passes on {@code result} with the start of each spared target as a deadline. */
@@ -337,9 +339,7 @@ final class SubmissionChecker {
           FlightStarts starts = new FlightStarts(getNowNanos());
           flights.forEach(flight ->
               starts.addFlight(
-                  flight.getId(),
-                  flight.plan().decodePlan(),
-                  flight.getFiledMicros()));
+                  flight.getId(), flight.plan().decodePlan(), flight.getFiledMicros()));
           return starts;
         },
         starts -> startFinder.readTargets(starts, () -> onResult.accept(starts), errorHandler),

@@ -1,42 +1,65 @@
 package com.nightjar.skyway.server.flight;
 
-import com.nightjar.skyway.server.service.CoordinateFields;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.nightjar.skyway.api.JsonInput;
+import com.nightjar.skyway.api.PlanReader;
+import com.nightjar.skyway.importer.ImportOptions;
+import com.nightjar.skyway.model.AmendRequest;
+import com.nightjar.skyway.model.FreezeExit;
+import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.Reservation;
+import com.nightjar.skyway.server.service.CoordinateFields;
 import java.io.IOException;
 import java.time.Instant;
-import com.nightjar.skyway.model.PlanValidator;
-import com.nightjar.skyway.api.PlanReader;
-import com.nightjar.skyway.model.FreezeExit;
 import java.util.List;
-import com.nightjar.skyway.model.Reservation;
-import com.fasterxml.jackson.databind.JsonNode;
-import org.jspecify.annotations.Nullable;
 import java.util.stream.Stream;
-import com.nightjar.skyway.model.AmendRequest;
-import com.nightjar.skyway.model.RequestException;
-import com.nightjar.skyway.importer.ImportOptions;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A call to amend a flight.
  *
  * @param request if there are {@code coordinates}, it is a diversion that lacks its reservations
  */
-public record AmendCall(AmendRequest request, @Nullable JsonNode coordinates, ImportOptions options) {
-  private static final List<String> CHANGE_FIELDS = List.of("shift_seconds", "release_after", "reservations", "coordinates");
-  private static final List<String> FIELDS = Stream.of(List.of("as_of", "exit", "reference", "starts_in_air"), CHANGE_FIELDS, CoordinateFields.OPTION_NAMES).flatMap(List::stream).toList();
+public record AmendCall(
+    AmendRequest request, @Nullable JsonNode coordinates, ImportOptions options) {
+  private static final List<String> CHANGE_FIELDS =
+      List.of("shift_seconds", "release_after", "reservations", "coordinates");
+  private static final List<String> FIELDS =
+      Stream.of(
+              List.of("as_of", "exit", "reference", "starts_in_air"),
+              CHANGE_FIELDS,
+              CoordinateFields.OPTION_NAMES)
+          .flatMap(List::stream)
+          .toList();
 
   /** Returns the change of a request, which must state exactly one. */
-  public static AmendRequest.Change selectChange(@Nullable Long shiftSeconds, @Nullable Instant releaseAfter, List<Reservation> reservations, boolean hasCoordinates, boolean startsInAir) {
-    long changeCount = Stream.of(shiftSeconds != null, releaseAfter != null, !reservations.isEmpty(), hasCoordinates).filter(Boolean::booleanValue).count();
+  public static AmendRequest.Change selectChange(
+      @Nullable Long shiftSeconds,
+      @Nullable Instant releaseAfter,
+      List<Reservation> reservations,
+      boolean hasCoordinates,
+      boolean startsInAir) {
+    long changeCount =
+        Stream.of(
+                shiftSeconds != null, releaseAfter != null, !reservations.isEmpty(), hasCoordinates)
+            .filter(Boolean::booleanValue)
+            .count();
     if (changeCount != 1) {
-      throw RequestException.createInvalid("the request has %d changes, expected exactly one of %s", changeCount, String.join(", ", CHANGE_FIELDS));
+      throw RequestException.createInvalid(
+          "the request has %d changes, expected exactly one of %s",
+          changeCount, String.join(", ", CHANGE_FIELDS));
     }
     if (startsInAir && (shiftSeconds != null || releaseAfter != null)) {
-      throw RequestException.createInvalid("starts_in_air is true, expected reservations or coordinates");
+      throw RequestException.createInvalid(
+          "starts_in_air is true, expected reservations or coordinates");
     }
     if (shiftSeconds != null) {
       return new AmendRequest.Shift(shiftSeconds);
     }
-    return releaseAfter != null ? new AmendRequest.Release(releaseAfter) : new AmendRequest.Diversion(reservations, startsInAir);
+    return releaseAfter != null
+        ? new AmendRequest.Release(releaseAfter)
+        : new AmendRequest.Diversion(reservations, startsInAir);
   }
 
   public static AmendCall readCall(JsonInput input, PlanReader planReader) throws IOException {
@@ -52,7 +75,9 @@ public record AmendCall(AmendRequest request, @Nullable JsonNode coordinates, Im
     while (fields.advanceField()) {
       switch (fields.getName()) {
         case "as_of" -> asOfNanos = input.readTimeNanos();
-        case "shift_seconds" -> shiftSeconds = input.readLong(-PlanValidator.MAX_FUTURE_SECONDS, PlanValidator.MAX_FUTURE_SECONDS);
+        case "shift_seconds" ->
+            shiftSeconds =
+                input.readLong(-PlanValidator.MAX_FUTURE_SECONDS, PlanValidator.MAX_FUTURE_SECONDS);
         case "release_after" -> releaseAfter = Instant.EPOCH.plusNanos(input.readTimeNanos());
         case "reservations" -> reservations = input.readList(planReader::readReservation);
         case "starts_in_air" -> startsInAir = input.readBoolean();
@@ -62,7 +87,12 @@ public record AmendCall(AmendRequest request, @Nullable JsonNode coordinates, Im
       }
     }
     fields.requireFields(List.of("as_of"));
-    AmendRequest.Change change = selectChange(shiftSeconds, releaseAfter, reservations, route.getCoordinates() != null, startsInAir);
-    return new AmendCall(new AmendRequest(Instant.EPOCH.plusNanos(asOfNanos), change, exit, reference), route.getCoordinates(), route.toOptions());
+    AmendRequest.Change change =
+        selectChange(
+            shiftSeconds, releaseAfter, reservations, route.getCoordinates() != null, startsInAir);
+    return new AmendCall(
+        new AmendRequest(Instant.EPOCH.plusNanos(asOfNanos), change, exit, reference),
+        route.getCoordinates(),
+        route.toOptions());
   }
 }

@@ -1,21 +1,22 @@
 package com.nightjar.skyway.server.flight;
 
-import com.nightjar.skyway.api.ListedPlan;
-import com.nightjar.skyway.model.Plan;
-import java.util.concurrent.TimeUnit;
-import com.nightjar.skyway.api.SubmitAnswer;
-import java.time.Instant;
-import com.nightjar.skyway.server.service.ApiServices;
-import com.nightjar.skyway.importer.CoordinateConverter;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import com.nightjar.skyway.server.service.PlanService;
-import com.nightjar.skyway.model.Amendments;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.nightjar.skyway.api.ListedPlan;
+import com.nightjar.skyway.api.SubmitAnswer;
+import com.nightjar.skyway.importer.CoordinateConverter;
 import com.nightjar.skyway.model.AmendRequest;
-import java.time.Duration;
-import com.nightjar.skyway.server.service.RequestContext;
+import com.nightjar.skyway.model.Amendments;
+import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.server.service.ApiServices;
+import com.nightjar.skyway.server.service.PlanService;
+import com.nightjar.skyway.server.service.RequestContext;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
 /**
  * Files the amendment of one version of a flight. The plan replaces exactly that version, so of all
  * requests for it at most one is admitted. It is thread-safe.
@@ -31,35 +32,59 @@ public final class AmendService {
   }
 
   /** Responds as {@link PlanService#submitPlan} does. */
-  public <R> CompletableFuture<R> amendPlan(RequestContext context, PlanId id, AmendCall call, long waitMillis, Function<SubmitAnswer, R> formatter) {
+  public <R> CompletableFuture<R> amendPlan(
+      RequestContext context,
+      PlanId id,
+      AmendCall call,
+      long waitMillis,
+      Function<SubmitAnswer, R> formatter) {
     PlanService plans = services.plans();
-    return plans.readTarget(context, id)
-        .thenCompose(target -> resolveRequest(context, call)
-            .thenCombine(waitUntil(call.request().asOf()), (request, _) -> request)
-            // A small request can name a large flight, so it leaves the event loop.
-            .thenComposeAsync(request -> {
-              Plan plan = Amendments.applyRequest(request, id, target.plan().decodePlan(),
-                  ListedPlan.convertMicros(target.getFiledMicros()), services.config().layouts().getAirspace());
-              CompletableFuture<R> response = plans.submitPlan(context, plan, waitMillis, formatter);
-              services.replica().flushRequests();
-              return response;
-            }, services.workers()));
+    return plans
+        .readTarget(context, id)
+        .thenCompose(target ->
+            resolveRequest(context, call)
+                .thenCombine(waitUntil(call.request().asOf()), (request, _) -> request)
+                // A small request can name a large flight, so it leaves the event loop.
+                .thenComposeAsync(
+                    request -> {
+                      Plan plan =
+                          Amendments.applyRequest(
+                              request,
+                              id,
+                              target.plan().decodePlan(),
+                              ListedPlan.convertMicros(target.getFiledMicros()),
+                              services.config().layouts().getAirspace());
+                      CompletableFuture<R> response =
+                          plans.submitPlan(context, plan, waitMillis, formatter);
+                      services.replica().flushRequests();
+                      return response;
+                    },
+                    services.workers()));
   }
 
   private CompletableFuture<AmendRequest> resolveRequest(RequestContext context, AmendCall call) {
     AmendRequest request = call.request();
-    if (!(call.coordinates() instanceof JsonNode coordinates && request.change() instanceof AmendRequest.Diversion diversion)) {
+    if (!(call.coordinates() instanceof JsonNode coordinates
+        && request.change() instanceof AmendRequest.Diversion diversion)) {
       return CompletableFuture.completedFuture(request);
     }
-    return services.flights()
-        .runConversion(context, () -> CoordinateConverter.convertToReservations(coordinates, services.config().layouts().getAirspace(), call.options()))
-        .thenApply(result -> request.withChange(new AmendRequest.Diversion(result.reservations(), diversion.startsInAir())));
+    return services
+        .flights()
+        .runConversion(
+            context,
+            () ->
+                CoordinateConverter.convertToReservations(
+                    coordinates, services.config().layouts().getAirspace(), call.options()))
+        .thenApply(result ->
+            request.withChange(
+                new AmendRequest.Diversion(result.reservations(), diversion.startsInAir())));
   }
 
   private CompletableFuture<Boolean> waitUntil(Instant time) {
     Duration lead = ListedPlan.convertMicros(services.replica().getServiceMicros()).until(time);
     return lead.isPositive() && lead.compareTo(MAX_CLOCK_WAIT) <= 0
-        ? new CompletableFuture<Boolean>().completeOnTimeout(true, lead.toNanos(), TimeUnit.NANOSECONDS)
+        ? new CompletableFuture<Boolean>()
+            .completeOnTimeout(true, lead.toNanos(), TimeUnit.NANOSECONDS)
         : CompletableFuture.completedFuture(true);
   }
 }

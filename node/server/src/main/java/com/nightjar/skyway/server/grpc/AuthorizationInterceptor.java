@@ -32,7 +32,8 @@ final class AuthorizationInterceptor implements ServerInterceptor {
   private static final Set<String> AIRBORNE_METHODS =
       Set.of(
           "SubmitPlan",
-          "SubmitPlans", "AmendPlan",
+          "SubmitPlans",
+          "AmendPlan",
           "CheckPlan",
           "SubmitFlight",
           "GetPlan",

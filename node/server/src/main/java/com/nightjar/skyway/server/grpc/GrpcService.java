@@ -1,6 +1,5 @@
 package com.nightjar.skyway.server.grpc;
 
-import com.nightjar.skyway.server.flight.AmendService;
 import com.google.protobuf.Message;
 import com.nightjar.skyway.api.ClosedArea;
 import com.nightjar.skyway.api.ListingAnswer;
@@ -10,6 +9,7 @@ import com.nightjar.skyway.api.RoutingAnswer;
 import com.nightjar.skyway.model.AreaSelection;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.server.flight.AmendService;
 import com.nightjar.skyway.server.grpc.v1.SkywayGrpc;
 import com.nightjar.skyway.server.grpc.v1.SkywayProto;
 import com.nightjar.skyway.server.service.ApiServices;
@@ -78,13 +78,27 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
   }
 
   @Override
- public void amendPlan(SkywayProto.AmendRequest request, StreamObserver<SkywayProto.Verdict> observer) {
- long waitMillis = request.hasWaitMs() ? Integer.toUnsignedLong(request.getWaitMs()) : PlanService.DEFAULT_WAIT_MILLIS;
- answerUnary(request, observer, /* isSubmission= */ true,
-  context -> new AmendService(services).amendPlan(context, PlanId.parseId(request.getId()), decoder.decodeAmendCall(request), waitMillis, AnswerEncoder::encodeSubmission));
- }
+  public void amendPlan(
+      SkywayProto.AmendRequest request, StreamObserver<SkywayProto.Verdict> observer) {
+    long waitMillis =
+        request.hasWaitMs()
+            ? Integer.toUnsignedLong(request.getWaitMs())
+            : PlanService.DEFAULT_WAIT_MILLIS;
+    answerUnary(
+        request,
+        observer,
+        /* isSubmission= */ true,
+        context ->
+            new AmendService(services)
+                .amendPlan(
+                    context,
+                    PlanId.parseId(request.getId()),
+                    decoder.decodeAmendCall(request),
+                    waitMillis,
+                    AnswerEncoder::encodeSubmission));
+  }
 
- @Override
+  @Override
   public void checkPlan(
       SkywayProto.CheckRequest request, StreamObserver<SkywayProto.CheckResponse> observer) {
     answerUnary(
@@ -133,7 +147,6 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
                 context,
                 request.getOperator(),
                 request.getReference(),
-                
                 PageRequest.parsePage(request.getAfter(), PageRequest.MAX_LIMIT),
                 request.getIncludePlan()));
   }

@@ -1,9 +1,5 @@
 package com.nightjar.skyway.server.grpc;
 
-import com.nightjar.skyway.model.AmendRequest;
-import com.nightjar.skyway.server.service.CoordinateFields;
-import java.nio.charset.StandardCharsets;
-import com.nightjar.skyway.server.flight.AmendCall;
 import com.google.protobuf.Message;
 import com.google.protobuf.Timestamp;
 import com.nightjar.skyway.api.AirspaceGrid;
@@ -14,6 +10,7 @@ import com.nightjar.skyway.api.PlanReader;
 import com.nightjar.skyway.api.Rfc3339;
 import com.nightjar.skyway.api.RoutingRequest;
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.AmendRequest;
 import com.nightjar.skyway.model.Amendment;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Constraint;
@@ -29,18 +26,19 @@ import com.nightjar.skyway.model.RuleVersion;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.WeeklySchedule;
 import com.nightjar.skyway.model.Window;
+import com.nightjar.skyway.server.flight.AmendCall;
 import com.nightjar.skyway.server.grpc.v1.SkywayProto;
+import com.nightjar.skyway.server.service.CoordinateFields;
 import com.nightjar.skyway.server.service.FlightRequest;
 import com.nightjar.skyway.server.service.ListRequest;
+import java.nio.charset.StandardCharsets;
 import java.time.DayOfWeek;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
-import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -252,34 +250,53 @@ final class RequestDecoder {
         filed == null ? null : filed.endNanos());
   }
 
-FlightRequest decodeFlight(SkywayProto.FlightRequest request) {
- return FlightRequest.of(decodePlan(request.getPlan()), decodeCoordinateFields(request));
- }
+  FlightRequest decodeFlight(SkywayProto.FlightRequest request) {
+    return FlightRequest.of(decodePlan(request.getPlan()), decodeCoordinateFields(request));
+  }
 
- AmendCall decodeAmendCall(SkywayProto.AmendRequest request) {
- requirePresent("as_of", request.hasAsOf());
- CoordinateFields route = decodeCoordinateFields(request);
- AmendRequest.Change change = AmendCall.selectChange(request.hasShiftSeconds() ? request.getShiftSeconds() : null,
-   request.hasReleaseAfter() ? decodeInstant(request.getReleaseAfter()) : null, decodeReservations(request.getReservationsList()), route.getCoordinates() != null, request.getStartsInAir());
- return new AmendCall(new AmendRequest(decodeInstant(request.getAsOf()), change, request.hasExit() ? decodeExit(request.getExit()) : null,
-   request.hasReference() ? request.getReference() : null), route.getCoordinates(), route.toOptions());
- }
+  AmendCall decodeAmendCall(SkywayProto.AmendRequest request) {
+    requirePresent("as_of", request.hasAsOf());
+    CoordinateFields route = decodeCoordinateFields(request);
+    AmendRequest.Change change =
+        AmendCall.selectChange(
+            request.hasShiftSeconds() ? request.getShiftSeconds() : null,
+            request.hasReleaseAfter() ? decodeInstant(request.getReleaseAfter()) : null,
+            decodeReservations(request.getReservationsList()),
+            route.getCoordinates() != null,
+            request.getStartsInAir());
+    return new AmendCall(
+        new AmendRequest(
+            decodeInstant(request.getAsOf()),
+            change,
+            request.hasExit() ? decodeExit(request.getExit()) : null,
+            request.hasReference() ? request.getReference() : null),
+        route.getCoordinates(),
+        route.toOptions());
+  }
 
- private static CoordinateFields decodeCoordinateFields(Message request) {
- CoordinateFields route = new CoordinateFields();
- request.getAllFields().forEach((field, value) -> {
-  String name = field.getName();
-  switch (value) {
-  case String json when name.equals("coordinates") -> route.setCoordinates(JsonInput.parseDocument(json.getBytes(StandardCharsets.UTF_8), JsonInput::readTree));
-  case Timestamp time when CoordinateFields.OPTION_NAMES.contains(name) -> route.setTime(name, decodeInstant(time));
-  case Double number -> route.setNumber(name, number);
-  default -> {}
-  } });
- return route;
- }
+  private static CoordinateFields decodeCoordinateFields(Message request) {
+    CoordinateFields route = new CoordinateFields();
+    request
+        .getAllFields()
+        .forEach((field, value) -> {
+          String name = field.getName();
+          switch (value) {
+            case String json when name.equals("coordinates") ->
+                route.setCoordinates(
+                    JsonInput.parseDocument(
+                        json.getBytes(StandardCharsets.UTF_8), JsonInput::readTree));
+            case Timestamp time when CoordinateFields.OPTION_NAMES.contains(name) ->
+                route.setTime(name, decodeInstant(time));
+            case Double number -> route.setNumber(name, number);
+            default -> {}
+          }
+        });
+    return route;
+  }
 
- private static Instant decodeInstant(Timestamp time) { return Instant.EPOCH.plusNanos(decodeTime(time)); }
-
+  private static Instant decodeInstant(Timestamp time) {
+    return Instant.EPOCH.plusNanos(decodeTime(time));
+  }
 
   static RoutingRequest decodeRouting(SkywayProto.RoutingRequest request) {
     return new RoutingRequest(

@@ -1,8 +1,5 @@
 package com.nightjar.skyway.server.http;
 
-import com.nightjar.skyway.server.flight.AmendCall;
-import com.nightjar.skyway.api.SubmitAnswer;
-import com.nightjar.skyway.server.flight.AmendService;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.nightjar.skyway.analysis.explanation.ExplanationJson;
 import com.nightjar.skyway.api.AnswerJson;
@@ -19,15 +16,17 @@ import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.RecoveryStatement;
 import com.nightjar.skyway.api.ReviewRequest;
 import com.nightjar.skyway.api.RoutingRequest;
+import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.api.TimeFormat;
 import com.nightjar.skyway.model.AreaSelection;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
-import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.replica.NodeStatus;
+import com.nightjar.skyway.server.flight.AmendCall;
+import com.nightjar.skyway.server.flight.AmendService;
 import com.nightjar.skyway.server.service.ApiConfig;
 import com.nightjar.skyway.server.service.ApiServices;
 import com.nightjar.skyway.server.service.FlightRequest;
@@ -84,7 +83,8 @@ final class Endpoints {
     RequestContext context = applyConsistency(request, baseContext);
     return switch (request.target().route()) {
       case SUBMIT_PLAN -> submitPlan(request, context);
-      case AMEND_PLAN -> amendPlan(request, context); case CHECK_PLAN ->
+      case AMEND_PLAN -> amendPlan(request, context);
+      case CHECK_PLAN ->
           services
               .plans()
               .checkPlan(context, parsePlan(request))
@@ -199,20 +199,23 @@ final class Endpoints {
     long waitMillis = request.getLongParameter("wait_ms", PlanService.DEFAULT_WAIT_MILLIS);
     return services
         .plans()
-        .submitPlan(
+        .submitPlan(context, parsePlan(request), waitMillis, Endpoints::createVerdictResponse);
+  }
+
+  private CompletableFuture<Response> amendPlan(Request request, RequestContext context) {
+    return new AmendService(services)
+        .amendPlan(
             context,
-            parsePlan(request),
-            waitMillis,
-            Endpoints::createVerdictResponse); }
+            request.getPlanId(),
+            request.body().parseJson(input -> AmendCall.readCall(input, planReader)),
+            request.getLongParameter("wait_ms", PlanService.DEFAULT_WAIT_MILLIS),
+            Endpoints::createVerdictResponse);
+  }
 
- private CompletableFuture<Response> amendPlan(Request request, RequestContext context) {
- return new AmendService(services).amendPlan(context, request.getPlanId(), request.body().parseJson(input -> AmendCall.readCall(input, planReader)),
-   request.getLongParameter("wait_ms", PlanService.DEFAULT_WAIT_MILLIS), Endpoints::createVerdictResponse);
- }
-
- private static Response createVerdictResponse(SubmitAnswer answer) {
- return Response.createFormattedJson(getHttpStatus(answer.status()), AnswerWriter.formatSubmitAnswer(answer));
- }
+  private static Response createVerdictResponse(SubmitAnswer answer) {
+    return Response.createFormattedJson(
+        getHttpStatus(answer.status()), AnswerWriter.formatSubmitAnswer(answer));
+  }
 
   private CompletableFuture<Response> listStubs(Request request, RequestContext context) {
     return services
@@ -309,8 +312,8 @@ final class Endpoints {
     boolean includesPlan = request.getChoiceParameter("include", List.of("plan")) != null;
     String operator = request.getParameter("operator");
     String reference = request.getParameter("reference");
-    
-    if (reference == null ) {
+
+    if (reference == null) {
       return services
           .listings()
           .listPlans(context, request.getPage(), parseCriteria(request), includesPlan);
@@ -327,15 +330,7 @@ final class Endpoints {
         PageRequest.parsePage(
             request.getParameter("after"),
             request.getLongParameter("limit", PageRequest.MAX_LIMIT));
-    return services
-        .listings()
-        .findPlans(
-            context,
-            operator,
-            reference,
-            
-            page,
-            includesPlan);
+    return services.listings().findPlans(context, operator, reference, page, includesPlan);
   }
 
   private static ListRequest parseCriteria(Request request) {

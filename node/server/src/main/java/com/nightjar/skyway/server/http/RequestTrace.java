@@ -31,7 +31,8 @@ final class RequestTrace {
   boolean isRefusable() {
     return route != null
         && route.requiresAdmission()
-        && !route.isSubmission()&& route != Route.REVIEW_PLAN;
+        && !route.isSubmission()
+        && route != Route.REVIEW_PLAN;
   }
 
   boolean isSubmission() {

@@ -25,7 +25,6 @@ enum Route {
       "include",
       "operator",
       "reference",
-      
       "active",
       "start",
       "end",
@@ -38,7 +37,7 @@ enum Route {
   FIND_ALTERNATIVES("POST", "/v1/plans/alternatives", "max_delay_seconds", "consistency"),
   GET_CLEARANCE("GET", "/v1/plans/{id}/clearance"),
   AMEND_PLAN("POST", "/v1/plans/{id}/amend", "wait_ms"),
- REVIEW_PLAN("POST", "/v1/plans/{id}/review"),
+  REVIEW_PLAN("POST", "/v1/plans/{id}/review"),
   SUBMIT_FLIGHT("POST", "/v1/flights", "wait_ms", "max_delay_seconds"),
   CONVERT_FLIGHT("POST", "/v1/flights/convert"),
   LIST_AREA_HISTORY("POST", "/v1/inquiry", "after", "limit", "held", "retained", "consistency"),

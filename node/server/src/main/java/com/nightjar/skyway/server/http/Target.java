@@ -28,7 +28,8 @@ record Target(String text, Route route, String path, Map<String, List<String>> p
   boolean permitsSuspended() {
     return switch (route) {
       case SUBMIT_PLAN,
-          CHECK_PLAN, AMEND_PLAN,
+          CHECK_PLAN,
+          AMEND_PLAN,
           SUBMIT_FLIGHT,
           GET_PLAN,
           LIST_PLANS,

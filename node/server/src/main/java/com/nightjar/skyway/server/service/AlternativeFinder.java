@@ -75,7 +75,8 @@ final class AlternativeFinder {
 
           long delaySlotCount =
               clampDelay(flight, maxDelaySeconds, replica.getTimeNanos()) / slotSeconds;
-          return SilenceResolver.resolveSilence(replica, pinned, flight.omitObsoleteAnnotations(), airspace.get())
+          return SilenceResolver.resolveSilence(
+                  replica, pinned, flight.omitObsoleteAnnotations(), airspace.get())
               .thenCombine(
                   plans.authorizeTargets(pinned, flight),
                   (resolved, targets) ->
@@ -222,7 +223,11 @@ final class AlternativeFinder {
                     reservation.window().shiftWindow(delaySeconds * Window.NANOS_PER_SECOND)))
             .toList();
     return new Alternative(
-        delaySeconds, layerOffset, flight.withEffects(reservations, List.of(), flight.replaces()).withOptions(flight.options().withAmendment(null)));
+        delaySeconds,
+        layerOffset,
+        flight
+            .withEffects(reservations, List.of(), flight.replaces())
+            .withOptions(flight.options().withAmendment(null)));
   }
 
   /** A take-off or landing keeps its connection to the ground. */

@@ -8,14 +8,12 @@ import com.nightjar.skyway.model.Amendments;
 import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.ErrorCode;
-import com.nightjar.skyway.model.FreezeExit;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanSize;
 import com.nightjar.skyway.model.PreemptionPlans;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Reservation;
-import com.nightjar.skyway.model.Rule;
 import com.nightjar.skyway.model.Verdict;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.replica.PlanFilter;
@@ -27,7 +25,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -102,10 +99,7 @@ final class AlternativeSearch {
         });
   }
 
-
-
-  private CompletableFuture<AlternativesAnswer> searchPosition(
-      long position) {
+  private CompletableFuture<AlternativesAnswer> searchPosition(long position) {
     Stream<Move> delays =
         LongStream.rangeClosed(0, delaySlotCount)
             .mapToObj(slots -> new Move(airspace.getSlotStartSeconds(slots), 0));
@@ -121,9 +115,7 @@ final class AlternativeSearch {
     Stream<Alternative> candidates =
         moves
             .filter(move -> !coreByExcludedMove.containsKey(move))
-            .map(move ->
-                new Alternative(
-                    move.delaySeconds(), move.layerOffset(), moveFlight(move)))
+            .map(move -> new Alternative(move.delaySeconds(), move.layerOffset(), moveFlight(move)))
             .filter(candidate ->
                 (candidate.layerOffset() == 0 && presentReservations.isEmpty())
                     || PlanSize.findExcess(candidate.plan().reservations(), List.of(), airspace)
@@ -159,10 +151,8 @@ final class AlternativeSearch {
         Stream.concat(held, route.stream()).toList(), List.of(), moved.replaces());
   }
 
-  
   private void recordVerdict(Alternative candidate, Verdict verdict) {
-    if (verdict.conflict() instanceof Conflict conflict
-        ) {
+    if (verdict.conflict() instanceof Conflict conflict) {
       coreByExcludedMove.put(
           new Move(candidate.delaySeconds(), candidate.layerOffset()), conflict.core());
     }

@@ -1,20 +1,23 @@
 package com.nightjar.skyway.server.service;
 
-import java.util.HashMap;
-import com.nightjar.skyway.api.JsonInput;
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.Map;
-import java.io.IOException;
-import com.nightjar.skyway.model.RequestException;
-import com.nightjar.skyway.importer.Margins;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import java.time.Instant;
+import com.nightjar.skyway.api.JsonInput;
 import com.nightjar.skyway.importer.ImportOptions;
+import com.nightjar.skyway.importer.Margins;
+import com.nightjar.skyway.model.RequestException;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /** Collects the fields of a request that gives a route by coordinates. */
 public final class CoordinateFields {
   /** The fields that accompany {@code coordinates}. */
-  public static final List<String> OPTION_NAMES = List.of("start",
+  public static final List<String> OPTION_NAMES =
+      List.of(
+          "start",
           "end",
           "altitude_m",
           "speed_mps",
@@ -36,17 +39,26 @@ public final class CoordinateFields {
     }
   }
 
-  public void setCoordinates(JsonNode document) { coordinates = document; }
+  public void setCoordinates(JsonNode document) {
+    coordinates = document;
+  }
 
-  public void setTime(String name, Instant time) { times.put(name, time); }
+  public void setTime(String name, Instant time) {
+    times.put(name, time);
+  }
 
-  public void setNumber(String name, double number) { numbers.put(name, number); }
+  public void setNumber(String name, double number) {
+    numbers.put(name, number);
+  }
 
-  public @Nullable JsonNode getCoordinates() { return coordinates; }
+  public @Nullable JsonNode getCoordinates() {
+    return coordinates;
+  }
 
   public ImportOptions toOptions() {
     if (coordinates == null && !(times.isEmpty() && numbers.isEmpty())) {
-      throw RequestException.createInvalid("the request has no coordinates, expected none of %s", String.join(", ", OPTION_NAMES));
+      throw RequestException.createInvalid(
+          "the request has no coordinates, expected none of %s", String.join(", ", OPTION_NAMES));
     }
     try {
       Margins margins =
@@ -54,12 +66,14 @@ public final class CoordinateFields {
               numbers.getOrDefault("horizontal_margin_m", Margins.DEFAULT.horizontalMeters()),
               numbers.getOrDefault("vertical_margin_m", Margins.DEFAULT.verticalMeters()),
               numbers.getOrDefault("time_margin_s", Margins.DEFAULT.seconds()));
-      return new ImportOptions(times.get("start"), times.get("end"),
-              numbers.get("altitude_m"),
-              numbers.get("speed_mps"),
-              numbers.get("ground_elevation_m"),
-              null,
-              margins);
+      return new ImportOptions(
+          times.get("start"),
+          times.get("end"),
+          numbers.get("altitude_m"),
+          numbers.get("speed_mps"),
+          numbers.get("ground_elevation_m"),
+          null,
+          margins);
     } catch (RequestException error) {
       String message = error.getMessage();
       for (String field : OPTION_NAMES) {
@@ -68,5 +82,4 @@ public final class CoordinateFields {
       throw new RequestException(error.getCode(), message);
     }
   }
-
 }

@@ -58,24 +58,27 @@ public final class FlightService {
       PlanValidator.validatePlan(request.plan(), airspace.get());
       return CompletableFuture.completedFuture(new FlightAnswer(null, request.plan(), List.of()));
     }
-return runConversion(context, () -> {CoordinateConverter.Result result =
-                      CoordinateConverter.convertToReservations(
-                          coordinates, airspace.get(), request.options());
-                  
-                  Plan plan =
-                      request
-                          .plan()
-                          .withEffects(
-                              result.reservations(),
-                              request.plan().constraints(),
-                              request.plan().replaces());
-                  PlanValidator.validatePlan(plan, airspace.get());
-                  return new FlightAnswer(null, plan, result.warnings(), 0, result.takeOff());
-                });
- }
+    return runConversion(
+        context,
+        () -> {
+          CoordinateConverter.Result result =
+              CoordinateConverter.convertToReservations(
+                  coordinates, airspace.get(), request.options());
 
- /** Runs {@code conversion} on a worker, in the caller's share of the scheduler. */
- public <T> CompletableFuture<T> runConversion(RequestContext context, Supplier<T> conversion) {
+          Plan plan =
+              request
+                  .plan()
+                  .withEffects(
+                      result.reservations(),
+                      request.plan().constraints(),
+                      request.plan().replaces());
+          PlanValidator.validatePlan(plan, airspace.get());
+          return new FlightAnswer(null, plan, result.warnings(), 0, result.takeOff());
+        });
+  }
+
+  /** Runs {@code conversion} on a worker, in the caller's share of the scheduler. */
+  public <T> CompletableFuture<T> runConversion(RequestContext context, Supplier<T> conversion) {
     AtomicLong costNanos = new AtomicLong();
     return scheduler.runStep(
         context.account(),
@@ -91,7 +94,10 @@ return runConversion(context, () -> {CoordinateConverter.Result result =
                             .formatted(MAX_CONVERSION_WAIT_MILLIS));
                   }
                   long startNanos = System.nanoTime();
-                  T result = conversion.get(); costNanos.set(System.nanoTime() - startNanos); return result;},
+                  T result = conversion.get();
+                  costNanos.set(System.nanoTime() - startNanos);
+                  return result;
+                },
                 workers),
         _ -> costNanos.get());
   }

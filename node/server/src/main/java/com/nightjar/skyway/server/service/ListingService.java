@@ -13,7 +13,6 @@ import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
-import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanRecord;
 import com.nightjar.skyway.model.PlanStubs;
 import com.nightjar.skyway.model.PlanValidator;
@@ -125,15 +124,12 @@ public final class ListingService {
       RequestContext context,
       String operator,
       String reference,
-      
       PageRequest page,
       boolean includesPlan) {
     context.caller().authorizeListing(operator);
     return readPage(
         createListing(
-            new PlanFilter.ByLabel(
-                operator, reference, List.of()),
-            page.omitArchived(true)),
+            new PlanFilter.ByLabel(operator, reference, List.of()), page.omitArchived(true)),
         new Page(
             context,
             page.limit(),

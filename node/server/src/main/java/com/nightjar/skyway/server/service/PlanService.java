@@ -1,9 +1,9 @@
 package com.nightjar.skyway.server.service;
 
-import com.nightjar.skyway.api.Consistency;
 import com.nightjar.skyway.api.AppliedSet;
 import com.nightjar.skyway.api.CheckAnswer;
 import com.nightjar.skyway.api.ConflictAnswer;
+import com.nightjar.skyway.api.Consistency;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.model.Airspace;
@@ -11,7 +11,6 @@ import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.ErrorCode;
-import com.nightjar.skyway.model.FreezeExit;
 import com.nightjar.skyway.model.OriginalIds;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
@@ -27,7 +26,6 @@ import com.nightjar.skyway.model.Zones;
 import com.nightjar.skyway.replica.Acknowledgement;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadBound;
-import com.nightjar.skyway.replica.ReadResult;
 import com.nightjar.skyway.replica.Submission;
 import com.nightjar.skyway.server.admission.AdmissionGate;
 import com.nightjar.skyway.server.admission.RequestCost;
@@ -124,16 +122,17 @@ public final class PlanService {
                 .thenCompose(result -> completeAnswer(context, plan, result, formatter)));
   }
 
-private static boolean needsAnnotations(Plan plan) {
- return plan.options().annotations().hasObsoleteFields() || SilenceResolver.appliesTo(plan);
- }
-
+  private static boolean needsAnnotations(Plan plan) {
+    return plan.options().annotations().hasObsoleteFields() || SilenceResolver.appliesTo(plan);
+  }
 
   /** Yields {@code plan} with this node's values of the annotations that rules read. */
   private CompletableFuture<Plan> resolveAnnotations(
       RequestContext context, Caller caller, Plan plan) {
     EncodedPlan _ = encodePermittedPlan(caller, plan);
-    return SilenceResolver.resolveSilence(replica, context, plan.omitObsoleteAnnotations(), airspace.get());}
+    return SilenceResolver.resolveSilence(
+        replica, context, plan.omitObsoleteAnnotations(), airspace.get());
+  }
 
   private <T> CompletableFuture<T> flushAfter(CompletableFuture<T> call) {
     replica.flushRequests();
@@ -261,7 +260,8 @@ private static boolean needsAnnotations(Plan plan) {
 
   private CompletableFuture<CheckAnswer> runDryRun(
       RequestContext context, Plan plan, Query.DryRun dryRun) {
-    return replica.runQuery(context, dryRun)
+    return replica
+        .runQuery(context, dryRun)
         .thenCompose(result ->
             disclosure
                 .redactVerdict(context, result.value(), result.through())
@@ -376,12 +376,6 @@ private static boolean needsAnnotations(Plan plan) {
         });
   }
 
-
-
-
-
-
-
   /** Starts the checks that need a read, or returns null if the plan needs none. */
   private @Nullable CompletableFuture<?> startCheck(RequestContext context, Plan plan, PlanId id) {
     if (plan.options().change()
@@ -431,16 +425,24 @@ private static boolean needsAnnotations(Plan plan) {
   }
 
   /** Yields the decided plan {@code id}, if the caller may replace it. */
- public CompletableFuture<DecidedPlan> readTarget(RequestContext context, PlanId id) {
- return RemovedPlans.reportRemoval(replica, context, id,
-  replica.readDecidedPlans(context, List.of(id), context.withConsistency(Consistency.LATEST).getBound())
-   .thenApply(planById -> {
-    if (!(planById.get(id) instanceof DecidedPlan target)) { throw new RequestException(ErrorCode.NOT_FOUND, "no decided plan has id " + id); }
-    context.caller().authorizeReplacing(target);
-    return target; }));
- }
+  public CompletableFuture<DecidedPlan> readTarget(RequestContext context, PlanId id) {
+    return RemovedPlans.reportRemoval(
+        replica,
+        context,
+        id,
+        replica
+            .readDecidedPlans(
+                context, List.of(id), context.withConsistency(Consistency.LATEST).getBound())
+            .thenApply(planById -> {
+              if (!(planById.get(id) instanceof DecidedPlan target)) {
+                throw new RequestException(ErrorCode.NOT_FOUND, "no decided plan has id " + id);
+              }
+              context.caller().authorizeReplacing(target);
+              return target;
+            }));
+  }
 
- /** Returns the targets. One is reported as unknown only once a majority has confirmed that. */
+  /** Returns the targets. One is reported as unknown only once a majority has confirmed that. */
   CompletableFuture<List<DecidedPlan>> authorizeTargets(RequestContext context, Plan plan) {
     return replica
         .readDecidedPlans(

@@ -328,8 +328,6 @@ final class ReplicaCalls {
         .thenApply(_ -> planById);
   }
 
-
-
   /** Visits the plans of {@link #readDecidedPlans}, on any threads, and retains none. */
   CompletableFuture<?> visitDecidedPlans(
       RequestContext context,

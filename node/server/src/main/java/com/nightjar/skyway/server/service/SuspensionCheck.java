@@ -1,6 +1,5 @@
 package com.nightjar.skyway.server.service;
 
-import com.nightjar.skyway.model.FlightStarts;
 import com.nightjar.skyway.api.Consistency;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Amendments;
@@ -12,6 +11,7 @@ import com.nightjar.skyway.model.Contingencies;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.FilingDeadline;
+import com.nightjar.skyway.model.FlightStarts;
 import com.nightjar.skyway.model.FreezeExit;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
@@ -26,7 +26,6 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
@@ -172,22 +171,29 @@ final class SuspensionCheck {
                 .contains(constraint));
   }
 
-private CompletableFuture<Boolean> hasStarted(DecidedPlan flight) {
- FlightStarts starts = new FlightStarts(replica.getTimeNanos());
- starts.addFlight(flight.getId(), flight.plan().decodePlan(), flight.getFiledMicros());
- return Futures.repeatStep(() -> readNextVersion(starts)).thenApply(_ -> starts.hasStarted(flight.getId()));
- }
+  private CompletableFuture<Boolean> hasStarted(DecidedPlan flight) {
+    FlightStarts starts = new FlightStarts(replica.getTimeNanos());
+    starts.addFlight(flight.getId(), flight.plan().decodePlan(), flight.getFiledMicros());
+    return Futures.repeatStep(() -> readNextVersion(starts))
+        .thenApply(_ -> starts.hasStarted(flight.getId()));
+  }
 
- private CompletableFuture<Boolean> readNextVersion(FlightStarts starts) {
- if (!(starts.findNextTarget() instanceof PlanId id)) { return CompletableFuture.completedFuture(false); }
- return replica.readDecidedPlans(context, List.of(id), context.withConsistency(Consistency.LATEST).getBound())
-  .thenApply(planById -> {
-   if (planById.get(id) instanceof DecidedPlan version) { starts.addTarget(version.plan().decodePlan(), version.getFiledMicros()); } else { starts.skipArchivedTarget(); }
-   return true; });
- }
-
-
-
+  private CompletableFuture<Boolean> readNextVersion(FlightStarts starts) {
+    if (!(starts.findNextTarget() instanceof PlanId id)) {
+      return CompletableFuture.completedFuture(false);
+    }
+    return replica
+        .readDecidedPlans(
+            context, List.of(id), context.withConsistency(Consistency.LATEST).getBound())
+        .thenApply(planById -> {
+          if (planById.get(id) instanceof DecidedPlan version) {
+            starts.addTarget(version.plan().decodePlan(), version.getFiledMicros());
+          } else {
+            starts.skipArchivedTarget();
+          }
+          return true;
+        });
+  }
 
   private void requirePermitted(boolean isPermitted) {
     if (!isPermitted) {

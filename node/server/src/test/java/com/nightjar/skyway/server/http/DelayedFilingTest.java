@@ -1,6 +1,5 @@
 package com.nightjar.skyway.server.http;
 
-import com.nightjar.skyway.server.service.CoordinateFields;
 import static com.nightjar.skyway.server.http.TestServer.createFlight;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -22,6 +21,7 @@ import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.server.security.Caller;
 import com.nightjar.skyway.server.service.ApiServices;
+import com.nightjar.skyway.server.service.CoordinateFields;
 import com.nightjar.skyway.server.service.FlightRequest;
 import com.nightjar.skyway.server.service.RequestContext;
 import java.lang.management.ManagementFactory;

@@ -199,7 +199,8 @@ class LargePlanClusterTest {
     assertThat(grpc.stub.submitFlight(request.build()).getVerdict().getPosition())
         .isEqualTo(answer.verdict().position());
     assertOnePlan(answer.plan(), answer.verdict());
-    Plan rival = answer.plan().withReference("rival");
+    assertThat(client.readJson("/v1/plans/" + answer.verdict().id() + "/certificate", JsonNode.class).findValue("worst_case_units").asInt()).isEqualTo(4);
+ Plan rival = answer.plan().withReference("rival");
     SubmitAnswer exclusion = client.submitPlan(rival);
     assertThat(exclusion.conflict().core()).containsExactly(answer.verdict().id());
     assertThat(
@@ -230,7 +231,7 @@ class LargePlanClusterTest {
     assertThat(client.findPlansWithContent("authority", plan.reference()))
         .extracting(listed -> client.computePlanId(listed.plan()))
         .containsExactly(answer.id());
-    for (String read : List.of("explanation", "order", "certificate")) {
+    for (String read : List.of("explanation", "order")) {
       assertThat(
               client
                   .readJson("/v1/plans/" + answer.id() + "/" + read, JsonNode.class)

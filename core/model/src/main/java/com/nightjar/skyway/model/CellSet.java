@@ -6,11 +6,15 @@ import org.jspecify.annotations.Nullable;
 
 /** An immutable, sorted set of H3 cells of one resolution. */
 public final class CellSet implements Comparable<CellSet> {
-  private final long[] cells;
+  private static final long[] NO_CELLS = {};
 
-  private CellSet(long[] cells) {
-    this.cells = cells;
-  }
+  /** Empty if {@link #tiled} has the cells. */
+  private final long[] cells;
+  private final @Nullable TiledCells tiled;
+
+  private CellSet(long[] cells) { this.cells = cells; tiled = null; }
+
+  private CellSet(TiledCells tiled) { cells = NO_CELLS; this.tiled = tiled; }
 
   /** Returns the set of {@code cells}, which may be unsorted and repeated. */
   public static CellSet of(long... cells) {
@@ -48,18 +52,35 @@ public final class CellSet implements Comparable<CellSet> {
     return readFrom(reader, reader.readInt(Cells.MAX_RESOLUTION), 0);
   }
 
+  /** Inverts {@link #writeArea}. */
+  static CellSet readArea(BinaryReader reader, int resolution, long basePath) {
+    CellSet listed = readFrom(reader, resolution, basePath);
+    return listed.size() > 0 ? listed : new CellSet(TiledCells.readFrom(reader, resolution));
+  }
+
+  /** Writes a large set, which no format before 4 allows, as an empty one followed by its tiles. */
+  void writeArea(BinaryWriter writer, int resolution, long basePath) {
+    if (size() > 0 && size() <= PlanSize.MAX_SMALL_PLAN_SIZE) {
+      writeTo(writer, resolution, basePath);
+    } else {
+      (tiled == null ? TiledCells.of(cells, resolution) : tiled).writeTo(writer.writeVarint(0));
+    }
+  }
+
+  /** Returns this set of valid cells in the form that takes less memory if it is large. */
+  CellSet packCells() {
+    return cells.length <= PlanSize.MAX_SMALL_PLAN_SIZE ? this : new CellSet(TiledCells.of(cells, Cells.getResolution(cells[0])));
+  }
+
   /** Writes the cells, which have one resolution, with that resolution. */
   public void writeTo(BinaryWriter writer) {
-    int resolution = cells.length == 0 ? 0 : Cells.getResolution(cells[0]);
+    int resolution = size() == 0 ? 0 : Cells.getResolution(getCell(0));
     writeTo(writer.writeVarint(resolution), resolution, 0);
   }
 
   /** Writes the differences between successive paths, starting from {@code basePath}. */
   public void writeTo(BinaryWriter writer, int resolution, long basePath) {
-    writer.writeVarint(cells.length);
-    long previousPath = basePath;
-    for (int index = 0; index < cells.length; index++) {
-      long path = Cells.getPath(cells[index], resolution);
+    writer.writeVarint(size()); long previousPath = basePath; for (int index = 0; index < size(); index++) { long path = Cells.getPath(getCell(index), resolution);
       if (index == 0) {
         writer.writeSignedVarint(path - previousPath);
       } else {
@@ -70,15 +91,25 @@ public final class CellSet implements Comparable<CellSet> {
   }
 
   public int size() {
-    return cells.length;
+    return tiled == null ? cells.length : tiled.getCellCount();
   }
 
   public long getCell(int index) {
-    return cells[index];
+    return tiled == null ? cells[index] : tiled.getCell(index);
   }
 
-  public boolean contains(long cell) {
-    return Arrays.binarySearch(cells, cell) >= 0;
+  /** Returns the index after the last cell in the tile of the cell at {@code index}. */
+  public int findTileEnd(int index) {
+    if (tiled != null) { return tiled.findTileEnd(index); }
+    int tileResolution = Math.max(0, Cells.getResolution(cells[index]) - PlanSize.TILE_DEPTH);
+    long tile = Cells.getPath(cells[index], tileResolution);
+    int endIndex = index + 1;
+    while (endIndex < cells.length && Cells.getPath(cells[endIndex], tileResolution) == tile) { endIndex++; }
+    return endIndex;
+  }
+
+public boolean contains(long cell) {
+    return tiled == null ? Arrays.binarySearch(cells, cell) >= 0 : tiled.containsCell(cell);
   }
 
   /** Returns the common cells, with one lookup for each cell of the smaller set. */
@@ -88,23 +119,29 @@ public final class CellSet implements Comparable<CellSet> {
         : other.intersectCells(this);
   }
 
-  public LongStream stream() {
-    return Arrays.stream(cells);
+  public boolean overlapsCells(CellSet other) {
+ if (size() > other.size()) { return other.overlapsCells(this); }
+ for (int index = 0; index < size(); index++) { if (other.contains(getCell(index))) { return true; } }
+ return false;
+}
+
+public LongStream stream() {
+    return Arrays.stream(getArray());
   }
 
   @Override
   public int compareTo(CellSet other) {
-    return Arrays.compare(cells, other.cells);
+    return Arrays.compare(getArray(), other.getArray());
   }
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof CellSet set && Arrays.equals(cells, set.cells);
+    return other instanceof CellSet set && size() == set.size() && Arrays.equals(getArray(), set.getArray());
   }
 
   @Override
   public int hashCode() {
-    return Arrays.hashCode(cells);
+    return Arrays.hashCode(getArray());
   }
 
   @Override
@@ -112,7 +149,9 @@ public final class CellSet implements Comparable<CellSet> {
     return stream().mapToObj(Cells::formatCell).toList().toString();
   }
 
-  private static boolean isStrictlyRising(long[] cells) {
+  private long[] getArray() { return tiled == null ? cells : tiled.listCells(); }
+
+ private static boolean isStrictlyRising(long[] cells) {
     for (int index = 1; index < cells.length; index++) {
       if (cells[index - 1] >= cells[index]) {
         return false;

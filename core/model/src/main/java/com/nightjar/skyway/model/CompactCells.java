@@ -68,7 +68,7 @@ public final class CompactCells {
     for (long cell : ordered) {
       addChildren(cell, resolution, expanded);
     }
-    return CellSet.of(expanded.toLongArray());
+    return CellSet.of(expanded.toLongArray()).packCells();
   }
 
   private static boolean isParent(long cell, int resolution) {

@@ -529,7 +529,7 @@ public final class PlanCodec {
   }
 
   private Reservation readReservation(BinaryReader reader) {
-    return new Reservation(readCells(reader), reader.readVarint(), readWindow(reader));
+    return new Reservation(CellSet.readFrom(reader, resolution, basePath), reader.readVarint(), readWindow(reader));
   }
 
   private void visitReservations(BinaryReader reader, ReservationVisitor visitor) {
@@ -590,7 +590,7 @@ public final class PlanCodec {
       writer.writeString(reason);
     }
     if (constraint instanceof Constraint.CellConstraint cellConstraint) {
-      cellConstraint.cells().writeTo(writer, resolution, basePath);
+      cellConstraint.cells().writeArea(writer, resolution, basePath);
     }
     switch (constraint) {
       case Constraint.CapacityCap cap ->
@@ -630,13 +630,13 @@ public final class PlanCodec {
     return switch (type & TYPE_MASK) {
       case CAPACITY_CAP ->
           new Constraint.CapacityCap(
-              terms, readCells(reader), reader.readVarint(), reader.readVarint());
+              terms, readArea(reader), reader.readVarint(), reader.readVarint());
       case NOISE_CAP ->
-          new Constraint.NoiseCap(terms, readCells(reader), reader.readInt(Noise.MAX_DECIBELS));
+          new Constraint.NoiseCap(terms, readArea(reader), reader.readInt(Noise.MAX_DECIBELS));
       case FREEZE ->
           new Constraint.Freeze(
               terms,
-              readCells(reader),
+              readArea(reader),
               (type & HAS_FREEZE_LAYERS) == 0 ? Constraint.Freeze.ALL_LAYERS : reader.readVarint());
       default ->
           new Constraint.CorridorConstraint(
@@ -647,8 +647,8 @@ public final class PlanCodec {
     };
   }
 
-  private CellSet readCells(BinaryReader reader) {
-    return CellSet.readFrom(reader, resolution, basePath);
+  private CellSet readArea(BinaryReader reader) {
+    return CellSet.readArea(reader, resolution, basePath);
   }
 
   private void writeWindow(Window window, BinaryWriter writer) {

@@ -130,17 +130,10 @@ public final class PlanSize {
     return tileCount * Long.bitCount(bands & FIRST_LAYER_OF_EACH_BAND) * periodCount;
   }
 
-  /** {@code cells} are sorted, so those of one tile are consecutive. */
   public static int countTiles(CellSet cells) {
     int tileCount = 0;
-    long previousTile = -1;
-    for (int index = 0; index < cells.size(); index++) {
-      long cell = cells.getCell(index);
-      long tile = Cells.getPath(cell, Cells.getResolution(cell)) >>> TILE_DEPTH * Cells.DIGIT_BITS;
-      tileCount += tile == previousTile ? 0 : 1;
-      previousTile = tile;
-    }
-    return tileCount;
+    for (int index = 0; index < cells.size(); index = cells.findTileEnd(index)) { tileCount++; }
+return tileCount;
   }
 
   /** Returns the duration of {@code window} in slots, rounded up. */

@@ -139,7 +139,7 @@ public final class Zones {
   }
 
   private static void addCellZones(CellSet cells, ZoneSetBuilder zones) {
-    for (int index = 0; index < cells.size(); index++) {
+    for (int index = 0; index < cells.size(); index = cells.findTileEnd(index)) {
       zones.addZone(getCellZone(cells.getCell(index)));
     }
   }

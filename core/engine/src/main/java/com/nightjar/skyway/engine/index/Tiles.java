@@ -87,17 +87,21 @@ public final class Tiles {
   public Long2LongHashMap groupCells(CellSet cells) {
     Long2LongHashMap maskByTile = new Long2LongHashMap(0);
     for (int index = 0; index < cells.size(); ) {
-      long tile = getTile(cells.getCell(index));
-      long mask = 0;
-      for (; index < cells.size() && getTile(cells.getCell(index)) == tile; index++) {
-        mask |= getCellBit(cells.getCell(index));
-      }
-      maskByTile.put(tile, mask);
+      int endIndex = cells.findTileEnd(index);
+      long mask = endIndex - index == TILE_CELL_COUNT ? getAllCellsMask() : getMask(cells, index, endIndex);
+      maskByTile.put(getTile(cells.getCell(index)), mask);
+      index = endIndex;
     }
-    return maskByTile;
+return maskByTile;
   }
 
-  public int getZone(long tile) {
+  private long getMask(CellSet cells, int startIndex, int endIndex) {
+ long mask = 0;
+ for (int index = startIndex; index < endIndex; index++) { mask |= getCellBit(cells.getCell(index)); }
+ return mask;
+}
+
+public int getZone(long tile) {
     return isCorridorTile(tile)
         ? Zones.getNetworkZone(getNetworkIndex(tile))
         : (int) (tile >>> zonePathShift) << zoneShift;

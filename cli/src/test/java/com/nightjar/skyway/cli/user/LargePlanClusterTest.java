@@ -199,8 +199,13 @@ class LargePlanClusterTest {
     assertThat(grpc.stub.submitFlight(request.build()).getVerdict().getPosition())
         .isEqualTo(answer.verdict().position());
     assertOnePlan(answer.plan(), answer.verdict());
-    assertThat(client.readJson("/v1/plans/" + answer.verdict().id() + "/certificate", JsonNode.class).findValue("worst_case_units").asInt()).isEqualTo(4);
- Plan rival = answer.plan().withReference("rival");
+    assertThat(
+            client
+                .readJson("/v1/plans/" + answer.verdict().id() + "/certificate", JsonNode.class)
+                .findValue("worst_case_units")
+                .asInt())
+        .isEqualTo(4);
+    Plan rival = answer.plan().withReference("rival");
     SubmitAnswer exclusion = client.submitPlan(rival);
     assertThat(exclusion.conflict().core()).containsExactly(answer.verdict().id());
     assertThat(

@@ -24,7 +24,7 @@ final class LoadGuard {
   private static final Rule[] RULES = Rule.values();
   // The entries that narrowCandidates may scan: more for each candidate, whose own scan it saves.
   private static final int MIN_NARROWED_ENTRY_COUNT = 256;
-  
+
   private static final int NARROWED_ENTRIES_PER_CANDIDATE = 16;
 
   private final UnitCounter unitCounter = new UnitCounter();
@@ -212,8 +212,9 @@ final class LoadGuard {
     }
     long candidateCount =
         (long) candidates.getLaneCount() * Long.bitCount(candidates.getUnionMask());
-    long maxEntryCount = Math.max(MIN_NARROWED_ENTRY_COUNT, NARROWED_ENTRIES_PER_CANDIDATE * candidateCount);
-unitCounter.startArea(candidates);
+    long maxEntryCount =
+        Math.max(MIN_NARROWED_ENTRY_COUNT, NARROWED_ENTRIES_PER_CANDIDATE * candidateCount);
+    unitCounter.startArea(candidates);
     EntryCursor entry = resources.reservations.openCursor(candidates);
     for (int count = 0; entry.advanceEntry() && !view.isAbove(entry.getHandle()); count++) {
       if (count == maxEntryCount) {

@@ -10,11 +10,18 @@ public final class CellSet implements Comparable<CellSet> {
 
   /** Empty if {@link #tiled} has the cells. */
   private final long[] cells;
+
   private final @Nullable TiledCells tiled;
 
-  private CellSet(long[] cells) { this.cells = cells; tiled = null; }
+  private CellSet(long[] cells) {
+    this.cells = cells;
+    tiled = null;
+  }
 
-  private CellSet(TiledCells tiled) { cells = NO_CELLS; this.tiled = tiled; }
+  private CellSet(TiledCells tiled) {
+    cells = NO_CELLS;
+    this.tiled = tiled;
+  }
 
   /** Returns the set of {@code cells}, which may be unsorted and repeated. */
   public static CellSet of(long... cells) {
@@ -69,7 +76,9 @@ public final class CellSet implements Comparable<CellSet> {
 
   /** Returns this set of valid cells in the form that takes less memory if it is large. */
   CellSet packCells() {
-    return cells.length <= PlanSize.MAX_SMALL_PLAN_SIZE ? this : new CellSet(TiledCells.of(cells, Cells.getResolution(cells[0])));
+    return cells.length <= PlanSize.MAX_SMALL_PLAN_SIZE
+        ? this
+        : new CellSet(TiledCells.of(cells, Cells.getResolution(cells[0])));
   }
 
   /** Writes the cells, which have one resolution, with that resolution. */
@@ -80,7 +89,10 @@ public final class CellSet implements Comparable<CellSet> {
 
   /** Writes the differences between successive paths, starting from {@code basePath}. */
   public void writeTo(BinaryWriter writer, int resolution, long basePath) {
-    writer.writeVarint(size()); long previousPath = basePath; for (int index = 0; index < size(); index++) { long path = Cells.getPath(getCell(index), resolution);
+    writer.writeVarint(size());
+    long previousPath = basePath;
+    for (int index = 0; index < size(); index++) {
+      long path = Cells.getPath(getCell(index), resolution);
       if (index == 0) {
         writer.writeSignedVarint(path - previousPath);
       } else {
@@ -100,15 +112,19 @@ public final class CellSet implements Comparable<CellSet> {
 
   /** Returns the index after the last cell in the tile of the cell at {@code index}. */
   public int findTileEnd(int index) {
-    if (tiled != null) { return tiled.findTileEnd(index); }
+    if (tiled != null) {
+      return tiled.findTileEnd(index);
+    }
     int tileResolution = Math.max(0, Cells.getResolution(cells[index]) - PlanSize.TILE_DEPTH);
     long tile = Cells.getPath(cells[index], tileResolution);
     int endIndex = index + 1;
-    while (endIndex < cells.length && Cells.getPath(cells[endIndex], tileResolution) == tile) { endIndex++; }
+    while (endIndex < cells.length && Cells.getPath(cells[endIndex], tileResolution) == tile) {
+      endIndex++;
+    }
     return endIndex;
   }
 
-public boolean contains(long cell) {
+  public boolean contains(long cell) {
     return tiled == null ? Arrays.binarySearch(cells, cell) >= 0 : tiled.containsCell(cell);
   }
 
@@ -120,12 +136,18 @@ public boolean contains(long cell) {
   }
 
   public boolean overlapsCells(CellSet other) {
- if (size() > other.size()) { return other.overlapsCells(this); }
- for (int index = 0; index < size(); index++) { if (other.contains(getCell(index))) { return true; } }
- return false;
-}
+    if (size() > other.size()) {
+      return other.overlapsCells(this);
+    }
+    for (int index = 0; index < size(); index++) {
+      if (other.contains(getCell(index))) {
+        return true;
+      }
+    }
+    return false;
+  }
 
-public LongStream stream() {
+  public LongStream stream() {
     return Arrays.stream(getArray());
   }
 
@@ -136,7 +158,9 @@ public LongStream stream() {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof CellSet set && size() == set.size() && Arrays.equals(getArray(), set.getArray());
+    return other instanceof CellSet set
+        && size() == set.size()
+        && Arrays.equals(getArray(), set.getArray());
   }
 
   @Override
@@ -149,9 +173,11 @@ public LongStream stream() {
     return stream().mapToObj(Cells::formatCell).toList().toString();
   }
 
-  private long[] getArray() { return tiled == null ? cells : tiled.listCells(); }
+  private long[] getArray() {
+    return tiled == null ? cells : tiled.listCells();
+  }
 
- private static boolean isStrictlyRising(long[] cells) {
+  private static boolean isStrictlyRising(long[] cells) {
     for (int index = 1; index < cells.length; index++) {
       if (cells[index - 1] >= cells[index]) {
         return false;

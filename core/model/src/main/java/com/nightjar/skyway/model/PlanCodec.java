@@ -529,7 +529,8 @@ public final class PlanCodec {
   }
 
   private Reservation readReservation(BinaryReader reader) {
-    return new Reservation(CellSet.readFrom(reader, resolution, basePath), reader.readVarint(), readWindow(reader));
+    return new Reservation(
+        CellSet.readFrom(reader, resolution, basePath), reader.readVarint(), readWindow(reader));
   }
 
   private void visitReservations(BinaryReader reader, ReservationVisitor visitor) {

@@ -132,8 +132,10 @@ public final class PlanSize {
 
   public static int countTiles(CellSet cells) {
     int tileCount = 0;
-    for (int index = 0; index < cells.size(); index = cells.findTileEnd(index)) { tileCount++; }
-return tileCount;
+    for (int index = 0; index < cells.size(); index = cells.findTileEnd(index)) {
+      tileCount++;
+    }
+    return tileCount;
   }
 
   /** Returns the duration of {@code window} in slots, rounded up. */

@@ -1,8 +1,9 @@
 package com.nightjar.skyway.model;
 
-import org.agrona.collections.LongArrayList;
-import java.util.Objects;
 import java.util.Arrays;
+import java.util.Objects;
+import org.agrona.collections.LongArrayList;
+
 /**
  * The form of a large {@link CellSet}: a bit mask for each tile. Its size, and the time to decode
  * it, follow the index entries that {@link PlanSize} limits, and not the cells.
@@ -43,7 +44,8 @@ final class TiledCells {
     for (int index = 0; index < cells.length; ) {
       long tile = Cells.getPath(cells[index], resolution) >>> OFFSET_BITS;
       long mask = 0;
-      while (index < cells.length && Cells.getPath(cells[index], resolution) >>> OFFSET_BITS == tile) {
+      while (index < cells.length
+          && Cells.getPath(cells[index], resolution) >>> OFFSET_BITS == tile) {
         mask |= 1L << Cells.getPath(cells[index++], resolution);
       }
       tiles.addLong(tile);
@@ -80,7 +82,8 @@ final class TiledCells {
 
   long getCell(int cellIndex) {
     int tileIndex = findTile(cellIndex);
-    return createCell(tileIndex, Long.expand(1L << (cellIndex - startIndexes[tileIndex]), masks[tileIndex]));
+    return createCell(
+        tileIndex, Long.expand(1L << (cellIndex - startIndexes[tileIndex]), masks[tileIndex]));
   }
 
   /** Returns the index after the last cell of the tile of {@code cellIndex}. */
@@ -91,7 +94,9 @@ final class TiledCells {
   boolean containsCell(long cell) {
     long path = Cells.getPath(cell, resolution);
     int tileIndex = Arrays.binarySearch(tiles, path >>> OFFSET_BITS);
-    return tileIndex >= 0 && (masks[tileIndex] >>> path & 1) != 0 && cell == Cells.createCell(path, resolution);
+    return tileIndex >= 0
+        && (masks[tileIndex] >>> path & 1) != 0
+        && cell == Cells.createCell(path, resolution);
   }
 
   long[] listCells() {
@@ -107,7 +112,8 @@ final class TiledCells {
 
   /** Returns the cell of the lowest bit of {@code mask}. */
   private long createCell(int tileIndex, long mask) {
-    return Cells.createCell(tiles[tileIndex] << OFFSET_BITS | Long.numberOfTrailingZeros(mask), resolution);
+    return Cells.createCell(
+        tiles[tileIndex] << OFFSET_BITS | Long.numberOfTrailingZeros(mask), resolution);
   }
 
   /** Takes constant time while the cells are read in order. */

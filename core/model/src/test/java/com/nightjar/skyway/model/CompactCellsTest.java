@@ -1,10 +1,10 @@
 package com.nightjar.skyway.model;
 
-import java.util.stream.IntStream;
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -37,17 +37,31 @@ class CompactCellsTest {
   @Test
   void encodesALargeConstraintByTile() {
     CellSet cells = createSet(Cells.H3.gridDisk(CELL, 200));
-    Plan plan = new Plan("city", "zone", 1, 0, false, List.of(), List.of(new Constraint.Freeze(Window.ofSeconds(60, 120), cells)), List.of());
+    Plan plan =
+        new Plan(
+            "city",
+            "zone",
+            1,
+            0,
+            false,
+            List.of(),
+            List.of(new Constraint.Freeze(Window.ofSeconds(60, 120), cells)),
+            List.of());
     EncodedPlan encoded = PlanCodec.encodePlan(plan, new Airspace(AirspaceConfig.DEFAULT));
     assertThat(encoded.content()).hasSizeLessThan(cells.size() / 10);
     assertThat(encoded.decodePlan()).isEqualTo(plan).hasSameHashCodeAs(plan);
     CellSet decoded = ((Constraint.Freeze) encoded.decodePlan().constraints().getFirst()).cells();
-    assertThat(Cells.H3.gridDisk(CELL, 210)).allMatch(cell -> decoded.contains(cell) == cells.contains(cell));
-    assertThat(IntStream.concat(IntStream.range(0, cells.size()), new Random(1).ints(1000, 0, cells.size())))
-        .allMatch(index -> decoded.getCell(index) == cells.getCell(index) && decoded.findTileEnd(index) == cells.findTileEnd(index));
+    assertThat(Cells.H3.gridDisk(CELL, 210))
+        .allMatch(cell -> decoded.contains(cell) == cells.contains(cell));
+    assertThat(
+            IntStream.concat(
+                IntStream.range(0, cells.size()), new Random(1).ints(1000, 0, cells.size())))
+        .allMatch(index ->
+            decoded.getCell(index) == cells.getCell(index)
+                && decoded.findTileEnd(index) == cells.findTileEnd(index));
   }
 
-private static CellSet createSet(List<Long> cells) {
+  private static CellSet createSet(List<Long> cells) {
     return CellSet.of(cells.stream().mapToLong(Long::longValue).toArray());
   }
 }

@@ -88,20 +88,23 @@ public final class Tiles {
     Long2LongHashMap maskByTile = new Long2LongHashMap(0);
     for (int index = 0; index < cells.size(); ) {
       int endIndex = cells.findTileEnd(index);
-      long mask = endIndex - index == TILE_CELL_COUNT ? getAllCellsMask() : getMask(cells, index, endIndex);
+      long mask =
+          endIndex - index == TILE_CELL_COUNT ? getAllCellsMask() : getMask(cells, index, endIndex);
       maskByTile.put(getTile(cells.getCell(index)), mask);
       index = endIndex;
     }
-return maskByTile;
+    return maskByTile;
   }
 
   private long getMask(CellSet cells, int startIndex, int endIndex) {
- long mask = 0;
- for (int index = startIndex; index < endIndex; index++) { mask |= getCellBit(cells.getCell(index)); }
- return mask;
-}
+    long mask = 0;
+    for (int index = startIndex; index < endIndex; index++) {
+      mask |= getCellBit(cells.getCell(index));
+    }
+    return mask;
+  }
 
-public int getZone(long tile) {
+  public int getZone(long tile) {
     return isCorridorTile(tile)
         ? Zones.getNetworkZone(getNetworkIndex(tile))
         : (int) (tile >>> zonePathShift) << zoneShift;

@@ -22,7 +22,8 @@ import java.util.function.Predicate;
 final class RandomFaults {
   static final long MAX_FAULT_MICROS = 12_000_000;
 
-  private static final long HOUR_MICROS = 3_600_000_000L;
+  private static final long MAX_CPU_COST_FACTOR = 5_000;
+private static final long HOUR_MICROS = 3_600_000_000L;
 
   private enum Fault {
     CRASH,
@@ -47,8 +48,8 @@ final class RandomFaults {
     TIME_SKIP,
     WALL_TIME_SKIP,
     TIME_CONFIRMATION,
-    FALSE_REFUSALS
-  }
+    FALSE_REFUSALS,
+SLOW_NODE }
 
   private final SimulatedCluster cluster;
   private final EventLoop loop;
@@ -137,7 +138,8 @@ final class RandomFaults {
       }
       case HANDOVER -> handOverStream(node);
       case PAUSE, STALL_THREAD -> stallThreads(node, fault == Fault.PAUSE);
-      case PARTITION, ONE_WAY_PARTITION -> partitionNodes(fault == Fault.ONE_WAY_PARTITION);
+      case SLOW_NODE -> slowWorkers(node);
+case PARTITION, ONE_WAY_PARTITION -> partitionNodes(fault == Fault.ONE_WAY_PARTITION);
       case CUT_LINKS -> cutLinks((_, _) -> random.nextInt(6) == 0);
       case LOSSY_NETWORK -> {
         cluster.getNetwork().setQuality(random.nextDouble(0.2), random.nextDouble(0.3));
@@ -259,6 +261,17 @@ final class RandomFaults {
               .toList();
       (isWholeProcess ? threads : List.of(threads.get(random.nextInt(threads.size()))))
           .forEach(thread -> thread.stallFor(durationMicros));
+    }
+  }
+
+  /** Like a stall, it ends by itself, because a node that is slower than its load cannot serve. */
+private void slowWorkers(SimulatedNode node) {
+    SimulatedProcess process = node.getProcess();
+    if (process != null) {
+      process.setCpuCostFactor(random.nextLong(MAX_CPU_COST_FACTOR));
+      long durationMicros = drawDuration();
+stallEndMicros = Math.max(stallEndMicros, loop.getNowMicros() + durationMicros);
+loop.scheduleTask(durationMicros, () -> process.setCpuCostFactor(0));
     }
   }
 

@@ -1,5 +1,7 @@
 package com.nightjar.skyway.simulator;
 
+import java.util.ArrayDeque;
+import com.nightjar.skyway.replica.worker.WorkerInbox;
 import com.nightjar.skyway.engine.Engines;
 import com.nightjar.skyway.replica.MessageCategory;
 import com.nightjar.skyway.replica.NodeStatus;
@@ -35,12 +37,15 @@ final class SimulatedProcess implements SequencerEnvironment {
   private final StatusRegistry registry;
   private final WorkerSelector selector;
   private final List<Worker> workers = new ArrayList<>();
-  private final SimulatedThread protocolThread;
+  private final List<WorkerInbox> inboxes;
+private final SimulatedThread protocolThread;
   private final List<SimulatedThread> workerThreads = new ArrayList<>();
   private final SimulatedThread diskThread;
   private final long monotonicOffsetMicros;
   private long requestedSequence;
   private long syncedSequence;
+private long cpuCostFactor;
+private long stepCostMicros;
 
   SimulatedProcess(SimulatedNode node, SimulatedCluster cluster, ReplicaConfig config) {
     this.node = node;
@@ -53,6 +58,7 @@ final class SimulatedProcess implements SequencerEnvironment {
         bug != PlantedBug.NONE && (bug != PlantedBug.CORRUPT_VERDICT || config.nodeIndex() == 0);
     registry = new StatusRegistry(config, this::getMonotonicMicros, getWallClockMicros());
     selector = new WorkerSelector(config);
+inboxes = WorkerInbox.createInboxes(config.nodeIndex(), registry.getLayout().getWorkerCount(), this::getMonotonicMicros, ArrayDeque::new);
     sequencer = new Sequencer(config, this, registry);
     // Simulated plans are too small to exceed the usual slice of an evaluation.
     EngineFactory correctFactory =
@@ -67,7 +73,7 @@ final class SimulatedProcess implements SequencerEnvironment {
     for (int index = 0; index < registry.getLayout().getWorkerCount(); index++) {
       int worker = index;
       workers.add(new Worker(config, worker, this, registry, disk::getStore, engineFactory));
-      workerThreads.add(new SimulatedThread(cluster.getLoop(), () -> flushWorker(worker)));
+      workerThreads.add(new SimulatedThread(cluster.getLoop(), () -> runWorkerStep(worker)));
     }
     protocolThread = new SimulatedThread(cluster.getLoop(), sequencer::publishEvents);
 
@@ -101,13 +107,26 @@ final class SimulatedProcess implements SequencerEnvironment {
     }
   }
 
-  private void flushWorker(int index) {
+  private void runWorkerStep(int index) {
     Worker worker = workers.get(index);
+    stepCostMicros = CpuCost.STEP_MICROS;
+    inboxes.get(index).deliverMessages(message -> {
+      stepCostMicros += cpuCostFactor == 0 ? 0 : CpuCost.estimateMicros(message);
+      worker.handleMessage(message);
+    });
     worker.decidePlans();
     worker.flushOutput();
-    if (worker.hasDeferredWork()) {
-      workerThreads.get(index).postTask(() -> {});
+    workerThreads.get(index).stallFor(cpuCostFactor * stepCostMicros);
+    for (int other = 0; other < workers.size(); other++) {
+      if (inboxes.get(other).hasDeliverableMessage() || (other == index && worker.hasDeferredWork())) {
+        workerThreads.get(other).wakeThread();
+      }
     }
+  }
+
+  /** Makes each worker's step take {@code factor} times its {@link CpuCost}. The default is 0. */
+  void setCpuCostFactor(long factor) {
+    cpuCostFactor = factor;
   }
 
   void stopProcess() {
@@ -131,7 +150,8 @@ final class SimulatedProcess implements SequencerEnvironment {
   }
 
   void deliverRequest(WorkerMessage.ClientRequest request) {
-    postToWorker(selector.selectWorker(request), request);
+    int worker = selector.selectWorker(request);
+workerThreads.get(worker).postTask(() -> workers.get(worker).handleMessage(request));
   }
 
   void deliverMessage(int sender, MessageCategory category, byte[] message) {
@@ -177,7 +197,8 @@ final class SimulatedProcess implements SequencerEnvironment {
 
   @Override
   public void postToWorker(int worker, WorkerMessage message) {
-    workerThreads.get(worker).postTask(() -> workers.get(worker).handleMessage(message));
+    inboxes.get(worker).postMessage(message);
+workerThreads.get(worker).wakeThread();
   }
 
   @Override

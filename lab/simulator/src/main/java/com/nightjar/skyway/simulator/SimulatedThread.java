@@ -17,10 +17,14 @@ final class SimulatedThread {
   }
 
   void postTask(Runnable task) {
-    if (isStopped) {
-      return;
+    if (!isStopped) {
+      tasks.addLast(task);
+      wakeThread();
     }
-    tasks.addLast(task);
+  }
+
+  /** Schedules a batch, even if no task is queued. */
+  void wakeThread() {
     if (!isScheduled) {
       isScheduled = true;
       loop.scheduleTask(0, this::runTasks);

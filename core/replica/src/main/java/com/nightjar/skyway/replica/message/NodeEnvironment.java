@@ -5,7 +5,7 @@ import com.nightjar.skyway.replica.ReplicaService;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** The clocks, network and queues of a node. Any thread may call it. Queues keep their order. */
+/** The clocks, network and queues of a node. Any thread may call it. */
 public interface NodeEnvironment {
   /** Returns the wall clock in Unix microseconds. It may be wrong and may jump. */
   long getWallClockMicros();
@@ -21,7 +21,7 @@ public interface NodeEnvironment {
    */
   void postToSequencer(SequencerMessage message);
 
-  /** Queues {@code message} for a worker. Only a peer's batch may be dropped. */
+  /** Queues {@code message} for a worker. The sequencer's messages keep their order. Only another node's batch may be dropped. */
   void postToWorker(int worker, WorkerMessage message);
 
   /** Reports a defect that failed one request and changed no state. By default it is raised. */

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * journal/deferred-attempts.md.
  */
 final class DeferredAttempts {
-  /** An attempt is deferred once it has been in the index for one or two of these intervals. */
+  /** An attempt is deferred one or two of these intervals after every partition of the node has indexed it. Until then it waits only for CPU time, of which a deferral takes more. */
   private static final long INTERVAL_MICROS = 500_000;
 
   /** Replaced plans stay this long for the reads below a deferred attempt. */
@@ -56,11 +56,11 @@ final class DeferredAttempts {
     }
   }
 
-  void runTimers(long nowMicros) {
+  void runTimers(long nowMicros, long nodeIndexedPosition) {
     if (timer.pollExpiry(nowMicros)) {
       engine.allowDeferralThrough(previousIndexedPosition);
       engine.allowReleaseThrough(engine.getAppendPosition() - RELEASE_DELAY);
-      previousIndexedPosition = engine.getIndexedPosition();
+      previousIndexedPosition = nodeIndexedPosition;
     }
   }
 

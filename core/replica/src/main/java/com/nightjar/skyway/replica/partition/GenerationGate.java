@@ -64,10 +64,7 @@ final class GenerationGate {
     return engine.getAppliedPosition() >= range.endPosition();
   }
 
-  /** Returns the position through which the engine has every watermark, unless it is copying. */
-  long getClosedPosition() {
-    return Math.min(health.getLowestWatermark(), minEndPosition);
-  }
+  
 
   /** Returns whether the partition still lacks some of the predecessor's history. */
   boolean isCopying() {

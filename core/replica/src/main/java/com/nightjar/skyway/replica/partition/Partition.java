@@ -111,7 +111,7 @@ public final class Partition {
             new ProposalRetrier(shardMap, environment, engine, directory, counters),
             counters);
     tally = new VoteTally(shardMap, id, engine, counters, this::confirmAttempt);
-    votes = new VoteTransport(config, id, tally, store, health, directory, outbox, counters);
+    votes = new VoteTransport(config, id, tally, store, health, directory, outbox, counters, registry);
     feeder =
         new AttemptFeeder(shardMap, engine, health.getBacklog(), tally, votes, submissions, gate);
     deferredAttempts = new DeferredAttempts(engine, store, tally, health.getBacklog(), counters);
@@ -238,7 +238,9 @@ public final class Partition {
     long appliedPosition = engine.getAppliedPosition();
     health.getBacklog().removeThrough(engine.getAppendPosition());
     votes.flushVotes(engine.getAppendPosition(), nowMicros);
-    deferredAttempts.runTimers(nowMicros);
+    registry.publishIndexedPosition(id, engine.getIndexedPosition());
+long nodeIndexedPosition = registry.getLowestIndexedPosition();
+deferredAttempts.runTimers(nowMicros, nodeIndexedPosition);
     gate.runTimers(nowMicros);
     if (gate.hasEnded()) {
       submissions.refuseRemainingPlans(nowMicros);
@@ -246,7 +248,7 @@ public final class Partition {
     submissions.runTimers(nowMicros);
     probe.runTimers(nowMicros);
     reader.retryReads(nowMicros);
-    snapshotReceiver.runTimers(nowMicros);
+    snapshotReceiver.runTimers(nowMicros, nodeIndexedPosition);
     verdictPoll.runTimers(nowMicros);
     pruner.removeArchivedPlans();
 

@@ -31,7 +31,7 @@ final class SnapshotReceiver {
   private static final long CHECKPOINT_INTERVAL_MICROS = 1_000_000;
 
   /**
-   * An attempt this far below every watermark lacks a vote, or is behind a long chain of votes.
+   * An attempt this far below the indexed position of each of the node's partitions lacks a vote, or is behind a long chain of votes.
    * Another region may have its verdict already. See journal/scaling.md.
    */
   private static final long MAX_UNDECIDED_MICROS = 250_000;
@@ -105,7 +105,7 @@ final class SnapshotReceiver {
     }
   }
 
-  void runTimers(long nowMicros) {
+  void runTimers(long nowMicros, long nodeIndexedPosition) {
 
     if (nowMicros < nextRequestMicros
         || (isRequestOutstanding
@@ -128,7 +128,7 @@ final class SnapshotReceiver {
       }
     } else if (config.shardMap().getPartitionCount() > 1
         && Positions.getMicros(appendPosition - engine.getAppliedPosition()) < MAX_DEFERRED_MICROS
-        && isHeldBackByVotes(appendPosition)) {
+        && isHeldBackByVotes(Positions.getMicros(nodeIndexedPosition - appendPosition))) {
       requestFromRegion((sourceRegion + 1) % config.getRegionCount());
     } else {
       probePeerBase(nowMicros);
@@ -155,8 +155,7 @@ final class SnapshotReceiver {
    * A transfer repeats every plan above {@code appendPosition}. If most are decided here already,
    * it only adds to the overload that delays the votes.
    */
-  private boolean isHeldBackByVotes(long appendPosition) {
-    long lagMicros = Positions.getMicros(gate.getClosedPosition() - appendPosition);
+  private boolean isHeldBackByVotes(long lagMicros) {
     return lagMicros > MAX_UNAPPLIED_MICROS
         || (lagMicros > MAX_UNDECIDED_MICROS
             && 2 * engine.getStatistics().undecidedCount() > health.getBacklog().getEntryCount());

@@ -1,5 +1,8 @@
 package com.nightjar.skyway.replica.partition;
 
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import com.nightjar.skyway.replica.status.StatusRegistry;
 import com.nightjar.skyway.engine.Attempt;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.Evidence;
@@ -25,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Exchanges the state of a {@link VoteTally} with other partitions. Votes are deterministic, so any
  * region's replica can give a partition's vote. They are pushed inside the region, and requested
- * when one is late.
+ * when one is late. A push inside the node is never lost, so such a vote is requested only from a
+ * partition that has passed the attempt, by a snapshot or before a restart.
  */
 final class VoteTransport {
   private static final long TIMER_INTERVAL_MICROS = 20_000;
@@ -35,6 +39,9 @@ final class VoteTransport {
 
   /** The lowest attempts are asked for first. Asking for a whole backlog would keep it growing. */
   private static final int MAX_REQUESTS_PER_INTERVAL = 256;
+
+  /** Bounds the search for late votes, so that its cost does not grow with a backlog. */
+  private static final int MAX_SCANNED_ATTEMPTS_PER_INTERVAL = 4_096;
 
   /** Deferred attempts are asked for in turns, because some may wait for a shard that is down. */
   private static final int MAX_DEFERRED_REQUESTS_PER_INTERVAL = 64;
@@ -52,7 +59,11 @@ final class VoteTransport {
   private final ShardDirectory directory;
   private final Outbox outbox;
   private final Counters counters;
-  private final List<SharedAttempt> attemptsWithoutEntry = new ArrayList<>();
+  private final StatusRegistry registry;
+
+  /** By stream, the attempts of which only a vote has arrived, lowest first. */
+  private final List<PriorityQueue<SharedAttempt>> attemptsWithoutEntry = new ArrayList<>();
+
   private final IntervalTimer timer = new IntervalTimer(TIMER_INTERVAL_MICROS);
   private final IntervalTimer deferredPassTimer = new IntervalTimer(DEFERRED_PASS_INTERVAL_MICROS);
 
@@ -70,7 +81,7 @@ final class VoteTransport {
       PartitionHealth health,
       ShardDirectory directory,
       Outbox outbox,
-      Counters counters) {
+      Counters counters, StatusRegistry registry) {
     this.config = config;
     this.partition = partition;
     this.tally = tally;
@@ -79,6 +90,10 @@ final class VoteTransport {
     this.directory = directory;
     this.outbox = outbox;
     this.counters = counters;
+this.registry = registry;
+for (int stream = 0; stream < config.getRegionCount(); stream++) {
+  attemptsWithoutEntry.add(new PriorityQueue<>(Comparator.comparingLong(shared -> shared.key.position())));
+}
   }
 
   /** Registers this shard's entry of an attempt on which all {@code partitions} vote. */
@@ -135,7 +150,7 @@ final class VoteTransport {
         return;
       }
       shared = tally.registerAttempt(key, vote.receiverStream());
-      attemptsWithoutEntry.add(shared);
+      attemptsWithoutEntry.get(shared.stream).add(shared);
     }
     tally.receiveVote(shared, vote);
     // A node of another region, or a partition that wrote before the entry came, gets no push.
@@ -153,7 +168,12 @@ final class VoteTransport {
 
   /** Voids the attempts whose entry never came, sends what changed, and asks for late votes. */
   void flushVotes(long appendPosition, long nowMicros) {
-    attemptsWithoutEntry.removeIf(shared -> settleMissingEntry(shared, appendPosition));
+    for (int stream = 0; stream < attemptsWithoutEntry.size(); stream++) {
+  PriorityQueue<SharedAttempt> attempts = attemptsWithoutEntry.get(stream);
+  while (!attempts.isEmpty() && settleMissingEntry(attempts.element(), appendPosition)) {
+    attempts.remove();
+  }
+}
     tally.drainChangedAttempts(this::publishState);
     tally.removeAppliedAttempts(appendPosition);
     if (timer.pollExpiry(nowMicros)) {
@@ -189,13 +209,15 @@ final class VoteTransport {
 
   private void requestLateVotes(long nowMicros) {
     int requestCount = 0;
+    int scannedCount = 0;
     for (SharedAttempt shared : tally.listAttempts()) {
       if (!shared.isFinal && shared.attempt != null && nowMicros >= shared.nextRequestMicros) {
         shared.nextRequestMicros = nowMicros + REQUEST_INTERVAL_MICROS;
         requestMissingVotes(shared, true);
-        if (++requestCount == MAX_REQUESTS_PER_INTERVAL) {
-          return;
-        }
+        requestCount++;
+      }
+      if (requestCount == MAX_REQUESTS_PER_INTERVAL || ++scannedCount == MAX_SCANNED_ATTEMPTS_PER_INTERVAL) {
+        return;
       }
     }
   }
@@ -233,11 +255,16 @@ final class VoteTransport {
     }
   }
 
-  private void requestMissingVotes(SharedAttempt shared, boolean isLocalNodeAsked) {
+  /** Requests the votes that no push will bring and, if {@code isLate}, whose push may be lost. */
+private void requestMissingVotes(SharedAttempt shared, boolean isLate) {
     for (int other : shared.partitions) {
       if (other != partition && !shared.votedPartitions.get(other)) {
         int node = directory.chooseNode(config.shardMap().getPartitionShard(other));
-        if (isLocalNodeAsked || node != getLocalNode(other)) {
+        boolean needsRequest = node == config.nodeIndex()
+   ? registry.getProgress(other).appendPosition() >= shared.key.position()
+   : isLate || node != getLocalNode(other);
+if (needsRequest) {
+counters.incrementCounter(Counter.VOTE_REQUESTS);
           sendState(new SharedAttempt.Address(node, other), shared, true);
         }
       }

@@ -18,6 +18,8 @@ public enum Counter {
   REJECTED_PARTS,
   /** Votes of other partitions that were derived from their conditional votes. */
   DERIVED_VOTES,
+  /** Requests for the votes of other partitions that were late or not pushed. */
+  VOTE_REQUESTS,
   RETRIED_PROPOSALS,
   DROPPED_ATTEMPTS,
   /** The attempts that were stored without a verdict, so that higher plans could be applied. */

@@ -40,6 +40,9 @@ public final class StatusRegistry {
   /** A partition that has not published for this long has a stalled thread. */
   private static final long MAX_PROGRESS_AGE_MICROS = 300_000;
 
+  /** A queueing delay above this explains why a node is not healthy. */
+  private static final long MIN_BACKLOG_MICROS = 1_000_000;
+
   /** Longer than any takeover. */
   private static final long MAX_HEALTHY_LAG_MICROS = 5_000_000;
 
@@ -52,6 +55,7 @@ public final class StatusRegistry {
   private final AtomicReferenceArray<PartitionProgress> progress;
   private final AtomicReferenceArray<WorkerStatistics> statistics;
   private final AtomicLongArray freedPositions;
+private final AtomicLongArray indexedPositions;
   private volatile SequencerReport report;
   private volatile ClockLag clockLag = ClockLag.NONE;
   private final AtomicReference<GenerationRange> generationRange;
@@ -82,6 +86,7 @@ public final class StatusRegistry {
     this.config = config;
     this.monotonicClock = monotonicClock;
     layout = new WorkerLayout(config);
+indexedPositions = new AtomicLongArray(layout.getPartitionCount());
     freedPositions = new AtomicLongArray(config.shardMap().getPartitionCount());
     generationRange = new AtomicReference<>(GenerationRange.createInitial(config.generation()));
     progress =
@@ -151,6 +156,19 @@ public final class StatusRegistry {
 
   public void publishProgress(int partition, PartitionProgress newProgress) {
     progress.setRelease(layout.getLocalIndex(partition), newProgress);
+  }
+
+  public void publishIndexedPosition(int partition, long position) {
+    indexedPositions.setRelease(layout.getLocalIndex(partition), position);
+  }
+
+  /** Returns the position through which every partition of the node has indexed all attempts. */
+  public long getLowestIndexedPosition() {
+    long position = Long.MAX_VALUE;
+    for (int index = 0; index < indexedPositions.length(); index++) {
+      position = Math.min(position, indexedPositions.get(index));
+    }
+    return position;
   }
 
   public PartitionProgress getProgress(int partition) {
@@ -481,8 +499,11 @@ public final class StatusRegistry {
     if (!replication.isVoting()) {
       return "recovering: " + replication.recoveryDetail();
     }
-    if (!replication.hasMajority()) {
-      return "it reaches no majority";
+    // With a long backlog the sequencer drops frames, so a missing majority may be only its effect.
+    if (hasPartition(partition -> !partition.isHealthy() && partition.queueDelayMicros() > MIN_BACKLOG_MICROS)) {
+      return "catching up: its deciding threads are behind its log";
+    }
+    if (!replication.hasMajority()) { return "it reaches no majority";
     }
     if (hasPartition(partition -> !partition.isHealthy())
         || getClockMicros() - Positions.getMicros(getMinimum(PartitionProgress::appendPosition))

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.runtime;
 
+import com.nightjar.skyway.replica.worker.WorkerInbox;
 import com.nightjar.skyway.replica.MessageCategory;
 import com.nightjar.skyway.replica.ReplicaService;
 import com.nightjar.skyway.replica.message.RemotePredecessor;
@@ -14,7 +15,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.stream.Stream;
+
 import org.jctools.queues.MpscUnboundedArrayQueue;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -23,27 +24,20 @@ import org.slf4j.LoggerFactory;
  * The real clocks, network, log and queues of a replica. Posting a message never wakes a thread.
  */
 final class SystemEnvironment implements SequencerEnvironment {
-  /**
-   * Above this many queued messages a worker gets no more from peers. Admission control and the
-   * sequencer's limit on unprocessed events bound the other kinds.
-   */
-  private static final int MAX_QUEUED_MESSAGE_COUNT = 20_000;
+  
 
   private final PeerTransport transport;
   private final RestartRecordFile restartFile;
   private final Queue<SequencerMessage> sequencerQueue = new MpscUnboundedArrayQueue<>(1024);
-  private final List<Queue<WorkerMessage>> workerQueues;
+  private final List<WorkerInbox> workerInboxes;
   private final long startNanos = System.nanoTime();
   private @Nullable WriteAheadLog log;
   private volatile @Nullable ReplicaService predecessor;
   private volatile RemotePredecessor remotePredecessor = RemotePredecessor.NONE;
   private volatile Runnable sequencerWakeup = () -> {};
 
-  SystemEnvironment(PeerTransport transport, RestartRecordFile restartFile, int workerCount) {
-    workerQueues =
-        Stream.<Queue<WorkerMessage>>generate(() -> new MpscUnboundedArrayQueue<>(1024))
-            .limit(workerCount)
-            .toList();
+  SystemEnvironment(PeerTransport transport, RestartRecordFile restartFile, int nodeIndex, int workerCount) {
+workerInboxes = WorkerInbox.createInboxes(nodeIndex, workerCount, this::getMonotonicMicros, () -> new MpscUnboundedArrayQueue<>(1024));
     this.transport = transport;
     this.restartFile = restartFile;
     transport.setRefusalListener(
@@ -82,8 +76,7 @@ final class SystemEnvironment implements SequencerEnvironment {
     return sequencerQueue;
   }
 
-  Queue<WorkerMessage> getWorkerQueue(int worker) {
-    return workerQueues.get(worker);
+  WorkerInbox getWorkerInbox(int worker) { return workerInboxes.get(worker);
   }
 
   RestartRecordFile getRestartFile() {
@@ -132,12 +125,7 @@ final class SystemEnvironment implements SequencerEnvironment {
 
   @Override
   public void postToWorker(int worker, WorkerMessage message) {
-    Queue<WorkerMessage> queue = workerQueues.get(worker);
-    if (!(message instanceof WorkerMessage.PeerBatch
-            || message instanceof WorkerMessage.RelayedBatch)
-        || queue.size() < MAX_QUEUED_MESSAGE_COUNT) {
-      queue.add(message);
-    }
+    workerInboxes.get(worker).postMessage(message);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.runtime;
 
+import com.nightjar.skyway.replica.worker.WorkerInbox;
 import com.nightjar.skyway.replica.message.PartitionMessage;
 import com.nightjar.skyway.replica.message.PeerMessage;
 import com.nightjar.skyway.replica.message.WorkerMessage;
@@ -18,19 +19,15 @@ final class WorkerLoop {
   private static final long MAX_WAIT_NANOS =
       TimeUnit.MICROSECONDS.toNanos(Worker.MAX_FLUSH_INTERVAL_MICROS);
 
-  /**
-   * A batch is about a millisecond of stream events. Short steps keep proposals and responses
-   * flowing during a backlog; long ones would pass it on to every region as a burst of entries.
-   */
-  private static final int MAX_EVENT_BATCHES_PER_STEP = 12;
+  
 
-  private static final int MAX_MESSAGES_PER_STEP = 2_048;
+  private static final int MAX_REQUESTS_PER_STEP = 2_048;
 
-  /** A step takes no further message, and then no further request, after this time for each. */
+  /** A step takes requests for at most this long. */
   private static final long MAX_INPUT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private final Worker worker;
-  private final Queue<WorkerMessage> messages;
+  private final WorkerInbox inbox;
   private final MpscArrayQueue<WorkerMessage> requests =
       new MpscArrayQueue<>(MAX_QUEUED_REQUEST_COUNT);
   private final StepListener listener;
@@ -46,11 +43,11 @@ final class WorkerLoop {
   WorkerLoop(
       String threadName,
       Worker worker,
-      Queue<WorkerMessage> messages,
+      WorkerInbox inbox,
       StepListener listener,
       FailureLatch failure) {
     this.worker = worker;
-    this.messages = messages;
+    this.inbox = inbox;
     this.listener = listener;
     this.thread = new CoreThread(threadName, failure, this::runStep);
   }
@@ -72,7 +69,7 @@ final class WorkerLoop {
   }
 
   private boolean hasQueuedWork() {
-    return !messages.isEmpty() || !requests.isEmpty();
+    return inbox.hasDeliverableMessage() || !requests.isEmpty();
   }
 
   private void runStep() {
@@ -85,31 +82,9 @@ final class WorkerLoop {
     thread.getEventLoop().runNonBlockingTasks(0);
   }
 
-  private static boolean isSnapshotChunk(WorkerMessage message) {
-    return message instanceof WorkerMessage.PeerBatch batch
-        && batch.messages().getFirst()
-            instanceof PeerMessage.ForPartition(int _, PartitionMessage.SnapshotChunk _);
-  }
-
   private void processInputs() {
-    int eventBatchCount = 0;
-    long startNanos = System.nanoTime();
-    for (int count = 0;
-        count < MAX_MESSAGES_PER_STEP && eventBatchCount < MAX_EVENT_BATCHES_PER_STEP;
-        count++) {
-      WorkerMessage message = messages.poll();
-      if (message == null) {
-        break;
-      }
-      eventBatchCount += message instanceof WorkerMessage.StreamEvents ? 1 : 0;
-      worker.handleMessage(message);
-      // A chunk takes milliseconds. Its acknowledgement, and the other workers' chunks, wait for
-      // the end of the step.
-      if (isSnapshotChunk(message) || System.nanoTime() - startNanos > MAX_INPUT_NANOS) {
-        break;
-      }
-    }
-    processRequests();
+inbox.deliverMessages(worker::handleMessage);
+processRequests();
     if (worker.decidePlans()) {
       listener.onVerdictsSent();
     }
@@ -119,7 +94,7 @@ final class WorkerLoop {
 
   private void processRequests() {
     long startNanos = System.nanoTime();
-    for (int count = 0; count < MAX_MESSAGES_PER_STEP; count++) {
+    for (int count = 0; count < MAX_REQUESTS_PER_STEP; count++) {
       WorkerMessage request = requests.relaxedPoll();
       if (request == null) {
         return;

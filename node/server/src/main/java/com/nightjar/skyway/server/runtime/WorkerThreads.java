@@ -43,7 +43,7 @@ final class WorkerThreads implements WorkerLoop.StepListener {
           new WorkerLoop(
               index == registry.getLayout().getReadWorker() ? "reader" : "partition-" + index,
               replica.workers().get(index),
-              replica.environment().getWorkerQueue(index),
+              replica.environment().getWorkerInbox(index),
               this,
               failure));
     }

@@ -1,0 +1,217 @@
+package com.nightjar.skyway.replica.worker;
+
+import com.nightjar.skyway.replica.message.ConditionalVote;
+import com.nightjar.skyway.replica.message.PartitionMessage;
+import com.nightjar.skyway.replica.message.PeerMessage;
+import com.nightjar.skyway.replica.message.Vote;
+import com.nightjar.skyway.replica.message.WorkerMessage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/**
+ * The queues of one {@link Worker}, and the choice of each step's input. Any thread may post, and
+ * only the worker's thread delivers.
+ *
+ * <p>Only the stream queue grows with a node's lag. No message that finishes started work waits in
+ * it, so a plan takes equally long from its first event to its verdict at any lag.
+ */
+public final class WorkerInbox {
+  /**
+   * A queue of this length takes no more messages from other nodes. Admission control and the
+   * sequencer's limit on unprocessed events bound the node's own.
+   */
+  static final int MAX_QUEUED_MESSAGE_COUNT = 20_000;
+
+  /**
+   * A worker takes no events that were posted this long after the next events of another worker.
+   * Their shared attempts could only wait in memory for that worker's votes.
+   */
+  static final long MAX_SKEW_MICROS = 500_000;
+
+  /** Events that have waited this long are a backlog. */
+  static final long MIN_BACKLOG_MICROS = 100_000;
+
+  /**
+   * A batch is about a millisecond of stream events. Short steps keep proposals and responses
+   * flowing during a backlog; long ones would pass it on to every region as a burst of entries.
+   */
+  static final int MAX_EVENT_BATCHES_PER_STEP = 12;
+
+  private static final int MAX_MESSAGES_PER_STEP = 2_048;
+
+  /** A step takes messages from one queue for at most this long. */
+  private static final long MAX_INPUT_MICROS = 20_000;
+
+  private static final long NO_EVENTS = Long.MAX_VALUE;
+
+  private final int nodeIndex;
+  private final List<WorkerInbox> nodeInboxes;
+  private final LongSupplier monotonicClock;
+
+  /** The sequencer's messages, and the votes that other shards push at the same time. */
+  private final Queue<WorkerMessage> streamQueue;
+
+  /** The votes of this node's partitions. They are never dropped, so no timer repeats them. */
+  private final Queue<WorkerMessage> localVoteQueue;
+
+  /** Requests, responses, reports and snapshot chunks. */
+  private final Queue<WorkerMessage> controlQueue;
+
+  /** The posting time of the first events that the last step left, or {@link #NO_EVENTS}. */
+  private volatile long nextEventsMicros = NO_EVENTS;
+
+  private WorkerInbox(
+      int nodeIndex,
+      List<WorkerInbox> nodeInboxes,
+      LongSupplier monotonicClock,
+      Supplier<Queue<WorkerMessage>> queueFactory) {
+    this.nodeIndex = nodeIndex;
+    this.nodeInboxes = nodeInboxes;
+    this.monotonicClock = monotonicClock;
+    streamQueue = queueFactory.get();
+    localVoteQueue = queueFactory.get();
+    controlQueue = queueFactory.get();
+  }
+
+  /** Creates the inboxes of one node, by worker. {@code queueFactory} makes unbounded queues. */
+  public static List<WorkerInbox> createInboxes(
+      int nodeIndex,
+      int workerCount,
+      LongSupplier monotonicClock,
+      Supplier<Queue<WorkerMessage>> queueFactory) {
+    List<WorkerInbox> inboxes = new ArrayList<>();
+    for (int worker = 0; worker < workerCount; worker++) {
+      inboxes.add(new WorkerInbox(nodeIndex, inboxes, monotonicClock, queueFactory));
+    }
+    return List.copyOf(inboxes);
+  }
+
+  /** Queues {@code message}. Only one from another node may be dropped. */
+  public void postMessage(WorkerMessage message) {
+    switch (message) {
+      case WorkerMessage.StreamEvents _, WorkerMessage.Report _, WorkerMessage.ProposalRefused _ ->
+          streamQueue.add(message);
+      case WorkerMessage.PeerBatch batch -> postBatch(batch);
+      case WorkerMessage.RelayedBatch _ -> addUnlessFull(controlQueue, message);
+      default -> controlQueue.add(message);
+    }
+  }
+
+  /** Returns whether {@link #deliverMessages} has a message to deliver. Any thread may call it. */
+  public boolean hasDeliverableMessage() {
+    return (!streamQueue.isEmpty() && !exceedsSkew(nextEventsMicros))
+        || !localVoteQueue.isEmpty()
+        || !controlQueue.isEmpty();
+  }
+
+  /** Passes the input of one step to {@code handler}. */
+  public void deliverMessages(Consumer<WorkerMessage> handler) {
+    deliverStreamMessages(handler);
+    for (int remainingCount = localVoteQueue.size(); remainingCount > 0; remainingCount--) {
+      handler.accept(localVoteQueue.remove());
+    }
+    if (!controlQueue.isEmpty()) {
+      deliverControlMessages(handler);
+    }
+  }
+
+  private void postBatch(WorkerMessage.PeerBatch batch) {
+    boolean isLocal = batch.senderNode() == nodeIndex;
+    List<PeerMessage> votes = new ArrayList<>(batch.messages().size());
+    List<PeerMessage> controlMessages = new ArrayList<>();
+    for (PeerMessage message : batch.messages()) {
+      (isQueuedAsVote(message, isLocal) ? votes : controlMessages).add(message);
+    }
+    postPart(batch, votes, isLocal ? localVoteQueue : streamQueue);
+    postPart(batch, controlMessages, controlQueue);
+  }
+
+  /** Another node's requests and final outcomes are control messages, as an attempt awaits them. */
+  private static boolean isQueuedAsVote(PeerMessage message, boolean isLocal) {
+    return message instanceof PeerMessage.ForPartition(_, PartitionMessage content)
+        && (content instanceof ConditionalVote
+            || (content instanceof Vote vote && (isLocal || !(vote.isRequest() || vote.isFinal()))));
+  }
+
+  private void postPart(
+      WorkerMessage.PeerBatch batch, List<PeerMessage> messages, Queue<WorkerMessage> queue) {
+    if (messages.isEmpty()) {
+      return;
+    }
+    WorkerMessage part =
+        new WorkerMessage.PeerBatch(batch.senderNode(), batch.isSenderHealthy(), messages);
+    if (batch.senderNode() == nodeIndex) {
+      queue.add(part);
+    } else {
+      addUnlessFull(queue, part);
+    }
+  }
+
+  private static void addUnlessFull(Queue<WorkerMessage> queue, WorkerMessage message) {
+    if (queue.size() < MAX_QUEUED_MESSAGE_COUNT) {
+      queue.add(message);
+    }
+  }
+
+  private void deliverStreamMessages(Consumer<WorkerMessage> handler) {
+    long startMicros = monotonicClock.getAsLong();
+    // Each link of a chain of votes takes a step, so a backlog waits until the chains have ended.
+    long minPostedMicros =
+        localVoteQueue.isEmpty() ? Long.MIN_VALUE : startMicros - MIN_BACKLOG_MICROS;
+    int eventBatchCount = 0;
+    for (int count = 0; count < MAX_MESSAGES_PER_STEP; count++) {
+      WorkerMessage message = streamQueue.peek();
+      if (message == null) {
+        if (nextEventsMicros != NO_EVENTS) {
+          nextEventsMicros = NO_EVENTS;
+        }
+        return;
+      }
+      if (message instanceof WorkerMessage.StreamEvents events
+          && (eventBatchCount++ == MAX_EVENT_BATCHES_PER_STEP
+              || events.postedMicros() < minPostedMicros
+              || exceedsSkew(events.postedMicros())
+              || monotonicClock.getAsLong() - startMicros > MAX_INPUT_MICROS)) {
+        nextEventsMicros = events.postedMicros();
+        return;
+      }
+      handler.accept(streamQueue.remove());
+    }
+  }
+
+  private boolean exceedsSkew(long postedMicros) {
+    for (int worker = 0; postedMicros != NO_EVENTS && worker < nodeInboxes.size(); worker++) {
+      WorkerInbox inbox = nodeInboxes.get(worker);
+      if (!inbox.equals(this) && inbox.nextEventsMicros < postedMicros - MAX_SKEW_MICROS) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void deliverControlMessages(Consumer<WorkerMessage> handler) {
+    long startMicros = monotonicClock.getAsLong();
+    for (int count = 0; count < MAX_MESSAGES_PER_STEP; count++) {
+      WorkerMessage message = controlQueue.poll();
+      if (message == null) {
+        return;
+      }
+      handler.accept(message);
+      // A chunk takes milliseconds. Its acknowledgement, and the other workers' chunks, wait for
+      // the end of the step.
+      if (isSnapshotChunk(message) || monotonicClock.getAsLong() - startMicros > MAX_INPUT_MICROS) {
+        return;
+      }
+    }
+  }
+
+  private static boolean isSnapshotChunk(WorkerMessage message) {
+    return message instanceof WorkerMessage.PeerBatch batch
+        && batch.messages().getFirst()
+            instanceof PeerMessage.ForPartition(_, PartitionMessage.SnapshotChunk _);
+  }
+}

@@ -23,7 +23,7 @@ final class RandomFaults {
   static final long MAX_FAULT_MICROS = 12_000_000;
 
   private static final long MAX_CPU_COST_FACTOR = 5_000;
-private static final long HOUR_MICROS = 3_600_000_000L;
+  private static final long HOUR_MICROS = 3_600_000_000L;
 
   private enum Fault {
     CRASH,
@@ -49,7 +49,8 @@ private static final long HOUR_MICROS = 3_600_000_000L;
     WALL_TIME_SKIP,
     TIME_CONFIRMATION,
     FALSE_REFUSALS,
-SLOW_NODE }
+    SLOW_NODE
+  }
 
   private final SimulatedCluster cluster;
   private final EventLoop loop;
@@ -139,7 +140,7 @@ SLOW_NODE }
       case HANDOVER -> handOverStream(node);
       case PAUSE, STALL_THREAD -> stallThreads(node, fault == Fault.PAUSE);
       case SLOW_NODE -> slowWorkers(node);
-case PARTITION, ONE_WAY_PARTITION -> partitionNodes(fault == Fault.ONE_WAY_PARTITION);
+      case PARTITION, ONE_WAY_PARTITION -> partitionNodes(fault == Fault.ONE_WAY_PARTITION);
       case CUT_LINKS -> cutLinks((_, _) -> random.nextInt(6) == 0);
       case LOSSY_NETWORK -> {
         cluster.getNetwork().setQuality(random.nextDouble(0.2), random.nextDouble(0.3));
@@ -265,13 +266,13 @@ case PARTITION, ONE_WAY_PARTITION -> partitionNodes(fault == Fault.ONE_WAY_PARTI
   }
 
   /** Like a stall, it ends by itself, because a node that is slower than its load cannot serve. */
-private void slowWorkers(SimulatedNode node) {
+  private void slowWorkers(SimulatedNode node) {
     SimulatedProcess process = node.getProcess();
     if (process != null) {
       process.setCpuCostFactor(random.nextLong(MAX_CPU_COST_FACTOR));
       long durationMicros = drawDuration();
-stallEndMicros = Math.max(stallEndMicros, loop.getNowMicros() + durationMicros);
-loop.scheduleTask(durationMicros, () -> process.setCpuCostFactor(0));
+      stallEndMicros = Math.max(stallEndMicros, loop.getNowMicros() + durationMicros);
+      loop.scheduleTask(durationMicros, () -> process.setCpuCostFactor(0));
     }
   }
 

@@ -1,7 +1,5 @@
 package com.nightjar.skyway.simulator;
 
-import java.util.ArrayDeque;
-import com.nightjar.skyway.replica.worker.WorkerInbox;
 import com.nightjar.skyway.engine.Engines;
 import com.nightjar.skyway.replica.MessageCategory;
 import com.nightjar.skyway.replica.NodeStatus;
@@ -17,10 +15,12 @@ import com.nightjar.skyway.replica.sequencer.Sequencer;
 import com.nightjar.skyway.replica.sequencer.SequencerEnvironment;
 import com.nightjar.skyway.replica.status.StatusRegistry;
 import com.nightjar.skyway.replica.worker.Worker;
+import com.nightjar.skyway.replica.worker.WorkerInbox;
 import com.nightjar.skyway.replication.RestartRecord;
 import com.nightjar.skyway.replication.SyncRequest;
 import com.nightjar.skyway.storage.MemoryPlanStore;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -38,14 +38,14 @@ final class SimulatedProcess implements SequencerEnvironment {
   private final WorkerSelector selector;
   private final List<Worker> workers = new ArrayList<>();
   private final List<WorkerInbox> inboxes;
-private final SimulatedThread protocolThread;
+  private final SimulatedThread protocolThread;
   private final List<SimulatedThread> workerThreads = new ArrayList<>();
   private final SimulatedThread diskThread;
   private final long monotonicOffsetMicros;
   private long requestedSequence;
   private long syncedSequence;
-private long cpuCostFactor;
-private long stepCostMicros;
+  private long cpuCostFactor;
+  private long stepCostMicros;
 
   SimulatedProcess(SimulatedNode node, SimulatedCluster cluster, ReplicaConfig config) {
     this.node = node;
@@ -58,7 +58,12 @@ private long stepCostMicros;
         bug != PlantedBug.NONE && (bug != PlantedBug.CORRUPT_VERDICT || config.nodeIndex() == 0);
     registry = new StatusRegistry(config, this::getMonotonicMicros, getWallClockMicros());
     selector = new WorkerSelector(config);
-inboxes = WorkerInbox.createInboxes(config.nodeIndex(), registry.getLayout().getWorkerCount(), this::getMonotonicMicros, ArrayDeque::new);
+    inboxes =
+        WorkerInbox.createInboxes(
+            config.nodeIndex(),
+            registry.getLayout().getWorkerCount(),
+            this::getMonotonicMicros,
+            ArrayDeque::new);
     sequencer = new Sequencer(config, this, registry);
     // Simulated plans are too small to exceed the usual slice of an evaluation.
     EngineFactory correctFactory =
@@ -110,15 +115,18 @@ inboxes = WorkerInbox.createInboxes(config.nodeIndex(), registry.getLayout().get
   private void runWorkerStep(int index) {
     Worker worker = workers.get(index);
     stepCostMicros = CpuCost.STEP_MICROS;
-    inboxes.get(index).deliverMessages(message -> {
-      stepCostMicros += cpuCostFactor == 0 ? 0 : CpuCost.estimateMicros(message);
-      worker.handleMessage(message);
-    });
+    inboxes
+        .get(index)
+        .deliverMessages(message -> {
+          stepCostMicros += cpuCostFactor == 0 ? 0 : CpuCost.estimateMicros(message);
+          worker.handleMessage(message);
+        });
     worker.decidePlans();
     worker.flushOutput();
     workerThreads.get(index).stallFor(cpuCostFactor * stepCostMicros);
     for (int other = 0; other < workers.size(); other++) {
-      if (inboxes.get(other).hasDeliverableMessage() || (other == index && worker.hasDeferredWork())) {
+      if (inboxes.get(other).hasDeliverableMessage()
+          || (other == index && worker.hasDeferredWork())) {
         workerThreads.get(other).wakeThread();
       }
     }
@@ -151,7 +159,7 @@ inboxes = WorkerInbox.createInboxes(config.nodeIndex(), registry.getLayout().get
 
   void deliverRequest(WorkerMessage.ClientRequest request) {
     int worker = selector.selectWorker(request);
-workerThreads.get(worker).postTask(() -> workers.get(worker).handleMessage(request));
+    workerThreads.get(worker).postTask(() -> workers.get(worker).handleMessage(request));
   }
 
   void deliverMessage(int sender, MessageCategory category, byte[] message) {
@@ -198,7 +206,7 @@ workerThreads.get(worker).postTask(() -> workers.get(worker).handleMessage(reque
   @Override
   public void postToWorker(int worker, WorkerMessage message) {
     inboxes.get(worker).postMessage(message);
-workerThreads.get(worker).wakeThread();
+    workerThreads.get(worker).wakeThread();
   }
 
   @Override

@@ -77,7 +77,8 @@ final class LaggingNodeTest {
     assertThat(node.getProcess().getStatus().healthProblem()).isEmpty();
     assertThat(getCounter("deferred_attempts")).isLessThan(planCount / 100);
     // A partition requests the outcome of each plan that the other one has copied from a peer.
-assertThat(getCounter("vote_requests")).isLessThan(getCounter("snapshot_plans") + planCount / 100);
+    assertThat(getCounter("vote_requests"))
+        .isLessThan(getCounter("snapshot_plans") + planCount / 100);
   }
 
   private void startCluster(int shardCount, int partitionsPerShard, int threadCount) {
@@ -98,7 +99,8 @@ assertThat(getCounter("vote_requests")).isLessThan(getCounter("snapshot_plans") 
         IntStream.range(0, SmallAirspace.METRO_COUNT)
             .mapToLong(metro -> script.cluster.getAirspace().getCell(metro, 0))
             .toArray();
-    long startSeconds = ScriptedCluster.WINDOW.getStartSeconds() + 60L * (planCount++ / plansPerSlot);
+    long startSeconds =
+        ScriptedCluster.WINDOW.getStartSeconds() + 60L * (planCount++ / plansPerSlot);
     Reservation reservation =
         new Reservation(CellSet.of(cells), 1, Window.ofSeconds(startSeconds, startSeconds + 30));
     script.sendPlan(script.getNode(0, 0), script.createPlan(1, List.of(reservation), List.of()));
@@ -108,11 +110,12 @@ assertThat(getCounter("vote_requests")).isLessThan(getCounter("snapshot_plans") 
   private void runWithCostFactor(long factor, long durationMicros) {
     node.getProcess().setCpuCostFactor(factor);
     script.loop.runFor(durationMicros);
-    
   }
 
   private long countExtraWork() {
-    return getCounter("deferred_attempts") + getCounter("vote_requests") + getCounter("snapshot_plans");
+    return getCounter("deferred_attempts")
+        + getCounter("vote_requests")
+        + getCounter("snapshot_plans");
   }
 
   private long getCounter(String name) {

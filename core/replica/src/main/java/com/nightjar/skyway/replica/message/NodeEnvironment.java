@@ -21,7 +21,10 @@ public interface NodeEnvironment {
    */
   void postToSequencer(SequencerMessage message);
 
-  /** Queues {@code message} for a worker. The sequencer's messages keep their order. Only another node's batch may be dropped. */
+  /**
+   * Queues {@code message} for a worker. The sequencer's messages keep their order. Only another
+   * node's batch may be dropped.
+   */
   void postToWorker(int worker, WorkerMessage message);
 
   /** Reports a defect that failed one request and changed no state. By default it is raised. */

@@ -19,7 +19,10 @@ import org.jspecify.annotations.Nullable;
  * journal/deferred-attempts.md.
  */
 final class DeferredAttempts {
-  /** An attempt is deferred one or two of these intervals after every partition of the node has indexed it. Until then it waits only for CPU time, of which a deferral takes more. */
+  /**
+   * An attempt is deferred one or two of these intervals after every partition of the node has
+   * indexed it. Until then it waits only for CPU time, of which a deferral takes more.
+   */
   private static final long INTERVAL_MICROS = 500_000;
 
   /** Replaced plans stay this long for the reads below a deferred attempt. */

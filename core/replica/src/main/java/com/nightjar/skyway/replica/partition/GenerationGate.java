@@ -64,8 +64,6 @@ final class GenerationGate {
     return engine.getAppliedPosition() >= range.endPosition();
   }
 
-  
-
   /** Returns whether the partition still lacks some of the predecessor's history. */
   boolean isCopying() {
     return engine.getAppendPosition() < range.startPosition();

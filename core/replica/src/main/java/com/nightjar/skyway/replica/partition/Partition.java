@@ -111,7 +111,8 @@ public final class Partition {
             new ProposalRetrier(shardMap, environment, engine, directory, counters),
             counters);
     tally = new VoteTally(shardMap, id, engine, counters, this::confirmAttempt);
-    votes = new VoteTransport(config, id, tally, store, health, directory, outbox, counters, registry);
+    votes =
+        new VoteTransport(config, id, tally, store, health, directory, outbox, counters, registry);
     feeder =
         new AttemptFeeder(shardMap, engine, health.getBacklog(), tally, votes, submissions, gate);
     deferredAttempts = new DeferredAttempts(engine, store, tally, health.getBacklog(), counters);
@@ -239,8 +240,8 @@ public final class Partition {
     health.getBacklog().removeThrough(engine.getAppendPosition());
     votes.flushVotes(engine.getAppendPosition(), nowMicros);
     registry.publishIndexedPosition(id, engine.getIndexedPosition());
-long nodeIndexedPosition = registry.getLowestIndexedPosition();
-deferredAttempts.runTimers(nowMicros, nodeIndexedPosition);
+    long nodeIndexedPosition = registry.getLowestIndexedPosition();
+    deferredAttempts.runTimers(nowMicros, nodeIndexedPosition);
     gate.runTimers(nowMicros);
     if (gate.hasEnded()) {
       submissions.refuseRemainingPlans(nowMicros);

@@ -31,8 +31,9 @@ final class SnapshotReceiver {
   private static final long CHECKPOINT_INTERVAL_MICROS = 1_000_000;
 
   /**
-   * An attempt this far below the indexed position of each of the node's partitions lacks a vote, or is behind a long chain of votes.
-   * Another region may have its verdict already. See journal/scaling.md.
+   * An attempt this far below the indexed position of each of the node's partitions lacks a vote,
+   * or is behind a long chain of votes. Another region may have its verdict already. See
+   * journal/scaling.md.
    */
   private static final long MAX_UNDECIDED_MICROS = 250_000;
 

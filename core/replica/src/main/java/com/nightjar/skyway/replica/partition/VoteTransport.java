@@ -1,8 +1,5 @@
 package com.nightjar.skyway.replica.partition;
 
-import java.util.Comparator;
-import java.util.PriorityQueue;
-import com.nightjar.skyway.replica.status.StatusRegistry;
 import com.nightjar.skyway.engine.Attempt;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.Evidence;
@@ -19,10 +16,13 @@ import com.nightjar.skyway.replica.peer.ShardDirectory;
 import com.nightjar.skyway.replica.peer.Urgency;
 import com.nightjar.skyway.replica.status.Counter;
 import com.nightjar.skyway.replica.status.Counters;
+import com.nightjar.skyway.replica.status.StatusRegistry;
 import com.nightjar.skyway.storage.PlanStore;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,7 +81,8 @@ final class VoteTransport {
       PartitionHealth health,
       ShardDirectory directory,
       Outbox outbox,
-      Counters counters, StatusRegistry registry) {
+      Counters counters,
+      StatusRegistry registry) {
     this.config = config;
     this.partition = partition;
     this.tally = tally;
@@ -90,10 +91,11 @@ final class VoteTransport {
     this.directory = directory;
     this.outbox = outbox;
     this.counters = counters;
-this.registry = registry;
-for (int stream = 0; stream < config.getRegionCount(); stream++) {
-  attemptsWithoutEntry.add(new PriorityQueue<>(Comparator.comparingLong(shared -> shared.key.position())));
-}
+    this.registry = registry;
+    for (int stream = 0; stream < config.getRegionCount(); stream++) {
+      attemptsWithoutEntry.add(
+          new PriorityQueue<>(Comparator.comparingLong(shared -> shared.key.position())));
+    }
   }
 
   /** Registers this shard's entry of an attempt on which all {@code partitions} vote. */
@@ -169,11 +171,11 @@ for (int stream = 0; stream < config.getRegionCount(); stream++) {
   /** Voids the attempts whose entry never came, sends what changed, and asks for late votes. */
   void flushVotes(long appendPosition, long nowMicros) {
     for (int stream = 0; stream < attemptsWithoutEntry.size(); stream++) {
-  PriorityQueue<SharedAttempt> attempts = attemptsWithoutEntry.get(stream);
-  while (!attempts.isEmpty() && settleMissingEntry(attempts.element(), appendPosition)) {
-    attempts.remove();
-  }
-}
+      PriorityQueue<SharedAttempt> attempts = attemptsWithoutEntry.get(stream);
+      while (!attempts.isEmpty() && settleMissingEntry(attempts.element(), appendPosition)) {
+        attempts.remove();
+      }
+    }
     tally.drainChangedAttempts(this::publishState);
     tally.removeAppliedAttempts(appendPosition);
     if (timer.pollExpiry(nowMicros)) {
@@ -216,7 +218,8 @@ for (int stream = 0; stream < config.getRegionCount(); stream++) {
         requestMissingVotes(shared, true);
         requestCount++;
       }
-      if (requestCount == MAX_REQUESTS_PER_INTERVAL || ++scannedCount == MAX_SCANNED_ATTEMPTS_PER_INTERVAL) {
+      if (requestCount == MAX_REQUESTS_PER_INTERVAL
+          || ++scannedCount == MAX_SCANNED_ATTEMPTS_PER_INTERVAL) {
         return;
       }
     }
@@ -256,15 +259,16 @@ for (int stream = 0; stream < config.getRegionCount(); stream++) {
   }
 
   /** Requests the votes that no push will bring and, if {@code isLate}, whose push may be lost. */
-private void requestMissingVotes(SharedAttempt shared, boolean isLate) {
+  private void requestMissingVotes(SharedAttempt shared, boolean isLate) {
     for (int other : shared.partitions) {
       if (other != partition && !shared.votedPartitions.get(other)) {
         int node = directory.chooseNode(config.shardMap().getPartitionShard(other));
-        boolean needsRequest = node == config.nodeIndex()
-   ? registry.getProgress(other).appendPosition() >= shared.key.position()
-   : isLate || node != getLocalNode(other);
-if (needsRequest) {
-counters.incrementCounter(Counter.VOTE_REQUESTS);
+        boolean needsRequest =
+            node == config.nodeIndex()
+                ? registry.getProgress(other).appendPosition() >= shared.key.position()
+                : isLate || node != getLocalNode(other);
+        if (needsRequest) {
+          counters.incrementCounter(Counter.VOTE_REQUESTS);
           sendState(new SharedAttempt.Address(node, other), shared, true);
         }
       }

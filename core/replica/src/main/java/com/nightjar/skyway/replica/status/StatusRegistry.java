@@ -55,7 +55,7 @@ public final class StatusRegistry {
   private final AtomicReferenceArray<PartitionProgress> progress;
   private final AtomicReferenceArray<WorkerStatistics> statistics;
   private final AtomicLongArray freedPositions;
-private final AtomicLongArray indexedPositions;
+  private final AtomicLongArray indexedPositions;
   private volatile SequencerReport report;
   private volatile ClockLag clockLag = ClockLag.NONE;
   private final AtomicReference<GenerationRange> generationRange;
@@ -86,7 +86,7 @@ private final AtomicLongArray indexedPositions;
     this.config = config;
     this.monotonicClock = monotonicClock;
     layout = new WorkerLayout(config);
-indexedPositions = new AtomicLongArray(layout.getPartitionCount());
+    indexedPositions = new AtomicLongArray(layout.getPartitionCount());
     freedPositions = new AtomicLongArray(config.shardMap().getPartitionCount());
     generationRange = new AtomicReference<>(GenerationRange.createInitial(config.generation()));
     progress =
@@ -500,10 +500,12 @@ indexedPositions = new AtomicLongArray(layout.getPartitionCount());
       return "recovering: " + replication.recoveryDetail();
     }
     // With a long backlog the sequencer drops frames, so a missing majority may be only its effect.
-    if (hasPartition(partition -> !partition.isHealthy() && partition.queueDelayMicros() > MIN_BACKLOG_MICROS)) {
+    if (hasPartition(
+        partition -> !partition.isHealthy() && partition.queueDelayMicros() > MIN_BACKLOG_MICROS)) {
       return "catching up: its deciding threads are behind its log";
     }
-    if (!replication.hasMajority()) { return "it reaches no majority";
+    if (!replication.hasMajority()) {
+      return "it reaches no majority";
     }
     if (hasPartition(partition -> !partition.isHealthy())
         || getClockMicros() - Positions.getMicros(getMinimum(PartitionProgress::appendPosition))

@@ -134,7 +134,8 @@ public final class WorkerInbox {
   private static boolean isQueuedAsVote(PeerMessage message, boolean isLocal) {
     return message instanceof PeerMessage.ForPartition(_, PartitionMessage content)
         && (content instanceof ConditionalVote
-            || (content instanceof Vote vote && (isLocal || !(vote.isRequest() || vote.isFinal()))));
+            || (content instanceof Vote vote
+                && (isLocal || !(vote.isRequest() || vote.isFinal()))));
   }
 
   private void postPart(

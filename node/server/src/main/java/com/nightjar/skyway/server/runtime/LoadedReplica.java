@@ -116,7 +116,8 @@ record LoadedReplica(
                         "cannot write " + directory.getStoreDirectory(partition), error)));
       }
       int workerCount = new WorkerLayout(config).getWorkerCount();
-      SystemEnvironment environment = new SystemEnvironment(transport, restartFile, config.nodeIndex(), workerCount);
+      SystemEnvironment environment =
+          new SystemEnvironment(transport, restartFile, config.nodeIndex(), workerCount);
       StatusRegistry registry =
           new StatusRegistry(
               config, environment::getMonotonicMicros, environment.getWallClockMicros());

@@ -154,7 +154,9 @@ final class QueuedReplicaService implements ReplicaService {
       // A worker that is catching up would take up to seconds to give the same answer.
       handler.onError(NodeStatus.createNotServingError(status.detail()));
     } else if (workers.isCatchingUp() && position > status.through()) {
-      handler.onError(NodeStatus.createNotServingError(status.isHealthy() ? "catching up" : status.healthProblem()));
+      handler.onError(
+          NodeStatus.createNotServingError(
+              status.isHealthy() ? "catching up" : status.healthProblem()));
     } else if (!workers.offerRequest(request)) {
       handler.onError(
           new RequestException(

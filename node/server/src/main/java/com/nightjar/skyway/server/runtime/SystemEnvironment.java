@@ -1,12 +1,12 @@
 package com.nightjar.skyway.server.runtime;
 
-import com.nightjar.skyway.replica.worker.WorkerInbox;
 import com.nightjar.skyway.replica.MessageCategory;
 import com.nightjar.skyway.replica.ReplicaService;
 import com.nightjar.skyway.replica.message.RemotePredecessor;
 import com.nightjar.skyway.replica.message.SequencerMessage;
 import com.nightjar.skyway.replica.message.WorkerMessage;
 import com.nightjar.skyway.replica.sequencer.SequencerEnvironment;
+import com.nightjar.skyway.replica.worker.WorkerInbox;
 import com.nightjar.skyway.replication.RestartRecord;
 import com.nightjar.skyway.server.transport.PeerTransport;
 import com.nightjar.skyway.storage.WriteAheadLog;
@@ -15,7 +15,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
-
 import org.jctools.queues.MpscUnboundedArrayQueue;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -24,7 +23,6 @@ import org.slf4j.LoggerFactory;
  * The real clocks, network, log and queues of a replica. Posting a message never wakes a thread.
  */
 final class SystemEnvironment implements SequencerEnvironment {
-  
 
   private final PeerTransport transport;
   private final RestartRecordFile restartFile;
@@ -36,8 +34,14 @@ final class SystemEnvironment implements SequencerEnvironment {
   private volatile RemotePredecessor remotePredecessor = RemotePredecessor.NONE;
   private volatile Runnable sequencerWakeup = () -> {};
 
-  SystemEnvironment(PeerTransport transport, RestartRecordFile restartFile, int nodeIndex, int workerCount) {
-workerInboxes = WorkerInbox.createInboxes(nodeIndex, workerCount, this::getMonotonicMicros, () -> new MpscUnboundedArrayQueue<>(1024));
+  SystemEnvironment(
+      PeerTransport transport, RestartRecordFile restartFile, int nodeIndex, int workerCount) {
+    workerInboxes =
+        WorkerInbox.createInboxes(
+            nodeIndex,
+            workerCount,
+            this::getMonotonicMicros,
+            () -> new MpscUnboundedArrayQueue<>(1024));
     this.transport = transport;
     this.restartFile = restartFile;
     transport.setRefusalListener(
@@ -76,7 +80,8 @@ workerInboxes = WorkerInbox.createInboxes(nodeIndex, workerCount, this::getMonot
     return sequencerQueue;
   }
 
-  WorkerInbox getWorkerInbox(int worker) { return workerInboxes.get(worker);
+  WorkerInbox getWorkerInbox(int worker) {
+    return workerInboxes.get(worker);
   }
 
   RestartRecordFile getRestartFile() {

@@ -1,11 +1,8 @@
 package com.nightjar.skyway.server.runtime;
 
-import com.nightjar.skyway.replica.worker.WorkerInbox;
-import com.nightjar.skyway.replica.message.PartitionMessage;
-import com.nightjar.skyway.replica.message.PeerMessage;
 import com.nightjar.skyway.replica.message.WorkerMessage;
 import com.nightjar.skyway.replica.worker.Worker;
-import java.util.Queue;
+import com.nightjar.skyway.replica.worker.WorkerInbox;
 import java.util.concurrent.TimeUnit;
 import org.jctools.queues.MpscArrayQueue;
 
@@ -18,8 +15,6 @@ final class WorkerLoop {
 
   private static final long MAX_WAIT_NANOS =
       TimeUnit.MICROSECONDS.toNanos(Worker.MAX_FLUSH_INTERVAL_MICROS);
-
-  
 
   private static final int MAX_REQUESTS_PER_STEP = 2_048;
 
@@ -83,8 +78,8 @@ final class WorkerLoop {
   }
 
   private void processInputs() {
-inbox.deliverMessages(worker::handleMessage);
-processRequests();
+    inbox.deliverMessages(worker::handleMessage);
+    processRequests();
     if (worker.decidePlans()) {
       listener.onVerdictsSent();
     }

@@ -1,5 +1,9 @@
 package com.nightjar.skyway.cli.user;
 
+import com.nightjar.skyway.importer.MissionOptions;
+import com.nightjar.skyway.importer.Airframe;
+import com.nightjar.skyway.api.PlanReader;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.nightjar.skyway.api.AirspaceGrid;
 import com.nightjar.skyway.api.AirspaceJson;
 import com.nightjar.skyway.api.AnswerJson;
@@ -98,6 +102,30 @@ public final class ImportCommand implements Callable<Integer> {
   private @Nullable Double groundElevationMeters;
 
   @Option(
+      names = "--ground-variation-m",
+      paramLabel = "M",
+      description = "How far the ground under closures may lie above or below --ground-elevation-m. Default: 0 within 2 km, and otherwise any distance.")
+  private @Nullable Double groundVariationMeters;
+
+  @Option(
+      names = "--take-off-point",
+      paramLabel = "POINT",
+      description = "Where a DJI or Litchi mission takes off: LATITUDE,LONGITUDE or first-waypoint.")
+  private @Nullable String takeOffPoint;
+
+  @Option(
+      names = "--finish-action",
+      paramLabel = "ACTION",
+      description = "How a Litchi mission ends: land or return. Default: both are covered.")
+  private MissionOptions.@Nullable FinishAction finishAction;
+
+  @Option(
+      names = "--airframe",
+      paramLabel = "TYPE",
+      description = "For a MAVLink mission that names none: rotorcraft, fixed_wing or vtol. Default: all are covered.")
+  private @Nullable Airframe airframe;
+
+  @Option(
       names = "--polygons",
       paramLabel = "ROLE",
       description = "closure or reservation. Default: closure in GeoJSON, skipped in KML.")
@@ -166,7 +194,7 @@ public final class ImportCommand implements Callable<Integer> {
                 groundElevationMeters,
                 polygonRole,
                 new Margins(horizontalMarginMeters, verticalMarginMeters, timeMarginSeconds),
-                ignoredAttributes),
+                ignoredAttributes, groundVariationMeters, new MissionOptions(takeOffPoint, finishAction, airframe)),
             Instant.now());
     List<Plan> plans;
     try (InputStream input = InputFiles.openFile(file)) {
@@ -183,13 +211,17 @@ public final class ImportCommand implements Callable<Integer> {
             .flatMap(parts -> FlightParts.linkParts(parts, airspace).stream())
             .toList();
     for (Plan plan : linkedPlans) {
-      standardOutput.println(
-          Output.formatJson(AnswerJson.MAPPER.readTree(writer.formatPlan(plan))));
+      ObjectNode json = (ObjectNode) AnswerJson.MAPPER.readTree(writer.formatPlan(plan));
+      // A shell reports only the last exit code of a pipeline, so the plans carry this one.
+      if (importer.countZoneErrors() > 0) {
+        json.put(PlanReader.IMPORT_ERRORS_FIELD, importer.countZoneErrors());
+      }
+      standardOutput.println(Output.formatJson(json));
     }
     if (standardOutput.checkError()) {
       throw new IOException("cannot write to standard output");
     }
-    return importer.hasRejectedZones() ? CommandLine.ExitCode.SOFTWARE : CommandLine.ExitCode.OK;
+    return importer.countZoneErrors() > 0 ? CommandLine.ExitCode.SOFTWARE : CommandLine.ExitCode.OK;
   }
 
   private Plan applyFlightOptions(Plan plan) {

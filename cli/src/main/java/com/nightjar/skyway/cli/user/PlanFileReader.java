@@ -1,5 +1,6 @@
 package com.nightjar.skyway.cli.user;
 
+import java.util.function.IntConsumer;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -42,12 +43,17 @@ final class PlanFileReader {
 
   /** Validates every plan, so that a mistake anywhere in the file saves nothing. */
   static List<Plan> readPlans(InputStream input, Airspace airspace) throws IOException {
+    return readPlans(input, airspace, _ -> {});
+  }
+
+  /** {@code importErrors} gets each count of zones that a plan's import left open. */
+  static List<Plan> readPlans(InputStream input, Airspace airspace, IntConsumer importErrors) throws IOException {
     PlanReader reader = new PlanReader(airspace.getConfig());
     List<Plan> plans = new ArrayList<>();
     try (JsonParser parser = MAPPER.createParser(input)) {
       for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
         if (token != JsonToken.START_ARRAY && token != JsonToken.END_ARRAY) {
-          plans.add(readPlan(parser, reader, airspace));
+          plans.add(readPlan(parser, reader, airspace, importErrors));
         }
       }
     } catch (JsonProcessingException error) {
@@ -73,11 +79,11 @@ final class PlanFileReader {
     }
   }
 
-  private static Plan readPlan(JsonParser parser, PlanReader reader, Airspace airspace)
+  private static Plan readPlan(JsonParser parser, PlanReader reader, Airspace airspace, IntConsumer importErrors)
       throws IOException {
     int lineNumber = parser.currentTokenLocation().getLineNr();
     try {
-      Plan plan = reader.readPlan(new JsonInput(parser));
+      Plan plan = reader.readPlan(new JsonInput(parser), importErrors);
       PlanValidator.validatePlan(plan, airspace);
       return plan;
     } catch (RequestException error) {

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.api;
 
+import java.util.function.IntConsumer;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.AirspaceConfig;
 import com.nightjar.skyway.model.Amendment;
@@ -27,6 +28,9 @@ import java.util.Objects;
  * immutable and thread-safe.
  */
 public final class PlanReader {
+  /** The count of zones that the import of this plan left open. It is no part of the plan. */
+  public static final String IMPORT_ERRORS_FIELD = "import_errors";
+
   private static final List<String> PLAN_FIELDS =
       List.of(
           "operator",
@@ -37,8 +41,7 @@ public final class PlanReader {
           "replaces",
           "constraints",
           "emergency",
-          "airspace",
-          "exit",
+          "airspace", IMPORT_ERRORS_FIELD, "exit",
           "contingency_for",
           "unless_started",
           "unless_started_except",
@@ -99,6 +102,11 @@ public final class PlanReader {
 
   /** Reads the plan at the current token. */
   public Plan readPlan(JsonInput input) throws IOException {
+    return readPlan(input, _ -> {});
+  }
+
+  /** Also passes the value of {@link #IMPORT_ERRORS_FIELD}, if present, to {@code importErrors}. */
+  public Plan readPlan(JsonInput input, IntConsumer importErrors) throws IOException {
     String operator = "";
     String reference = "";
     int units = 1;
@@ -152,7 +160,8 @@ public final class PlanReader {
             ruleVersion = RuleVersion.ofNumber(input.readInt(1, RuleVersion.CURRENT.getNumber()));
         case "change" -> change = ChangeJson.readChange(input);
         case "amendment" -> amendment = readAmendment(input);
-        case "airspace" -> grid.requireEqualGrid(grid.readOverrides(input));
+        case IMPORT_ERRORS_FIELD -> importErrors.accept(input.readInt(0, Integer.MAX_VALUE));
+case "airspace" -> grid.requireEqualGrid(grid.readOverrides(input));
         default -> throw fields.createUnhandled();
       }
     }

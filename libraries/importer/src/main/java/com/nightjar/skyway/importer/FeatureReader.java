@@ -37,6 +37,10 @@ final class FeatureReader {
   private static final int PREFIX_LENGTH = 4096;
   private static final Pattern CSV_SEPARATOR = Pattern.compile("(?i)(?:lat|long)itude\"?([,;\t])");
 
+  private static final String TAKE_OFF_POINT = "--take-off-point";
+  private static final String FINISH_ACTION = "--finish-action";
+  private static final String AIRFRAME = "--airframe";
+
   private FeatureReader() {}
 
   static List<Feature> readFeatures(InputStream input, ImportContext context) throws IOException {
@@ -56,10 +60,12 @@ final class FeatureReader {
       return readArchive(content, context);
     }
     if (prefix.startsWith("QGC")) {
+ requireOnlyOptions(context, AIRFRAME);
       return List.of(WaypointFileReader.readMission(TableRow.parseRows(content, '\t'), context));
     }
     Matcher separator = CSV_SEPARATOR.matcher(prefix);
     if (separator.find()) {
+ requireOnlyOptions(context, TAKE_OFF_POINT, FINISH_ACTION);
       return List.of(
           new LitchiReader(context, TableRow.parseRows(content, separator.group(1).charAt(0)))
               .readMission());
@@ -141,12 +147,15 @@ final class FeatureReader {
 
   private static List<Feature> readXmlFeatures(
       XmlElement root, XmlElement template, ImportContext context) {
+    if (root.getName().equals("kml") && root.hasDescendant("missionConfig")) {
+      requireOnlyOptions(context, TAKE_OFF_POINT);
+      return List.of(new WpmlReader(context).readMission(root, template));
+    }
+    requireOnlyOptions(context);
     return switch (root.getName()) {
       case "gpx" -> new GpxReader(context).readFeatures(root);
       case "kml" ->
-          root.hasDescendant("missionConfig")
-              ? List.of(new WpmlReader(context).readMission(root, template))
-              : new KmlReader(context).readFeatures(root);
+          new KmlReader(context).readFeatures(root);
       default ->
           throw RequestException.createInvalid(
               "the XML root element is <%.80s>, expected <kml> or <gpx>", root.getName());
@@ -166,8 +175,38 @@ final class FeatureReader {
 
   static List<Feature> readJsonFeatures(JsonField root, ImportContext context) {
     if (root.hasField("mission")) {
+      requireOnlyOptions(context, AIRFRAME);
       return List.of(new MissionReader(context, root).readMission());
     }
+    requireOnlyOptions(context);
+    List<Feature> features = readJsonGeometries(root, context);
+    if (context.isFootprintOnly() || features.isEmpty() || features.stream().anyMatch(Feature::isClosure)) {
+      PageCheck.rejectMissingPages(root, context);
+    }
+    return features;
+  }
+
+  /** Refuses each other mission option, since ignoring it would reserve less than it states. */
+  private static void requireOnlyOptions(ImportContext context, String... supportedNames) {
+    MissionOptions options = context.options().mission();
+    List<String> statedNames = new ArrayList<>();
+    if (options.takeOffPoint() != null) {
+      statedNames.add(TAKE_OFF_POINT);
+    }
+    if (options.finishAction() != null) {
+      statedNames.add(FINISH_ACTION);
+    }
+    if (options.airframe() != null && options.airframe().hasWings()) {
+      statedNames.add(AIRFRAME);
+    }
+    statedNames.removeAll(List.of(supportedNames));
+    if (!statedNames.isEmpty()) {
+      throw RequestException.createInvalid(
+          "%s does not apply to this file's format; remove it, and state the whole path in the file", statedNames.getFirst());
+    }
+  }
+
+  private static List<Feature> readJsonGeometries(JsonField root, ImportContext context) {
     boolean hasGeoJsonFeature = root.node().findValuesAsText("type").contains("Feature");
     if (!hasGeoJsonFeature && root.node().findValue("horizontalProjection") != null) {
       return new GeozoneReader(context).readEd269Zones(root);

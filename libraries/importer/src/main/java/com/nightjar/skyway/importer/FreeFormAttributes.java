@@ -1,5 +1,6 @@
 package com.nightjar.skyway.importer;
 
+import java.util.stream.Stream;
 import com.nightjar.skyway.model.RequestException;
 import java.text.Normalizer;
 import java.util.ArrayList;
@@ -74,6 +75,13 @@ final class FreeFormAttributes {
   private static final Pattern RADIUS_WORDS =
       Pattern.compile("r|rad|radio|buff?|range|dist|distance|extent");
 
+  /** Words for the numbers that describe a label. */
+  private static final Pattern LABEL_NUMBER_WORDS =
+      Pattern.compile("[gou]?id|fid|objectid|no|nr|number|code|index|x|y|z|ele|lat|latitude|lon|lng|longitude|visibility|scale|opacity|zoom|order|tessellate|extrude");
+
+  private static final Pattern POSITIVE_DISTANCE =
+      Pattern.compile("(?i)\\s*+[0.,]*+[1-9][\\d.,]*+\\s*+(m|km|nm|ft|mi)?\\s*+");
+
   private static final Pattern WORD_BOUNDARY = Pattern.compile("[^A-Za-z]+|(?<=[a-z])(?=[A-Z])");
   private static final Pattern DIACRITICS = Pattern.compile("\\p{M}");
 
@@ -141,6 +149,18 @@ final class FreeFormAttributes {
           && (containsWord(words, Quantity.SIZE.areaWords) || containsWord(words, RADIUS_WORDS))) {
         throw createRefusal(path, name, Quantity.SIZE);
       }
+    }
+  }
+
+  /** Refuses a point's positive number under any {@code name}, as no list has each word for a radius. */
+  static void checkPointValue(String path, String name, String value, ImportContext context) {
+    List<String> words = listSignificantWords(name);
+    if (POSITIVE_DISTANCE.matcher(value).matches()
+        && !isIgnored(name, context)
+        && !containsWord(words, LABEL_NUMBER_WORDS)
+        && EXEMPTIONS.stream().noneMatch(exemption -> containsWord(words, exemption.qualifiers()))
+        && Stream.of(Quantity.HEIGHT, Quantity.TIME).noneMatch(quantity -> containsWord(words, quantity.routeWords))) {
+      throw createRefusal(path, name, Quantity.SIZE);
     }
   }
 

@@ -192,6 +192,9 @@ final class GeoJsonReader {
                             .map(child -> "%.80s.%s".formatted(name, child))))
                 .toList();
         FreeFormAttributes.checkPointNames(attributes.path(), names, context);
+        if (hasClosures) {
+          names.forEach(name -> FreeFormAttributes.checkPointValue(attributes.path(), name, attributes.getField(name).readName(""), context));
+        }
       }
     } else {
       context.readFeature(

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param groundElevationMeters the height of the ground, in the reference of the file's heights
  * @param polygonRole the meaning of GeoJSON and KML polygons, and of F3548 volumes
  * @param ignoredAttributes free-form attributes that the user declares to have no effect
+ * @param groundVariationMeters how far the ground under closures may lie from its stated elevation
  */
 public record ImportOptions(
     @Nullable Instant start,
@@ -20,8 +21,7 @@ public record ImportOptions(
     @Nullable Double speedMetersPerSecond,
     @Nullable Double groundElevationMeters,
     @Nullable AreaRole polygonRole,
-    Margins margins,
-    Set<String> ignoredAttributes) {
+    Margins margins, Set<String> ignoredAttributes, @Nullable Double groundVariationMeters, MissionOptions mission) {
   /** Raises {@link RequestException} for a value out of range. */
   public ImportOptions {
     if (start != null && end != null && !end.isAfter(start)) {
@@ -31,6 +31,12 @@ public record ImportOptions(
     requireRange("--altitude-m", altitudeMeters, 0, 100_000);
     requireRange("--speed-mps", speedMetersPerSecond, SpeedRange.MIN_SPEED, SpeedRange.MAX_SPEED);
     requireRange("--ground-elevation-m", groundElevationMeters, -1000, 10_000);
+ requireRange("--ground-variation-m", groundVariationMeters, 0, 10_000);
+  }
+
+  /** Creates options for a flight that is no mission. */
+  ImportOptions(@Nullable Instant start, @Nullable Instant end, @Nullable Double altitudeMeters, @Nullable Double speedMetersPerSecond, @Nullable Double groundElevationMeters, @Nullable AreaRole polygonRole, Margins margins, Set<String> ignoredAttributes) {
+    this(start, end, altitudeMeters, speedMetersPerSecond, groundElevationMeters, polygonRole, margins, ignoredAttributes, null, MissionOptions.NONE);
   }
 
   /** Creates options that ignore no attribute. */

@@ -48,7 +48,8 @@ public final class Importer {
   public List<Plan> importPlans(InputStream input, String operator, @Nullable String reference)
       throws IOException {
     List<Feature> features = FeatureReader.readFeatures(input, context);
-    List<Plan> plans = new ArrayList<>();
+    layers.limitGroundToOneSite(features);
+List<Plan> plans = new ArrayList<>();
     PlanLabels labels = new PlanLabels(context, reference);
     // A line that is no valid flight may be meant as a zone, and must not keep the others open.
     boolean mayLinesBeZones =
@@ -85,9 +86,9 @@ public final class Importer {
     return plans;
   }
 
-  /** Returns whether the import left out an invalid zone or volume, which therefore stays open. */
-  public boolean hasRejectedZones() {
-    return !context.zoneErrors().isEmpty();
+  /** Returns the count of zones, volumes and pages that the import left out, and which stay open. */
+  public int countZoneErrors() {
+    return context.zoneErrors().size();
   }
 
   /**

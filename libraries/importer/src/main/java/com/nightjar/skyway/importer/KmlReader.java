@@ -1,5 +1,6 @@
 package com.nightjar.skyway.importer;
 
+import java.util.Map;
 import com.uber.h3core.util.LatLng;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -38,8 +39,12 @@ final class KmlReader {
   private static final AllowList DATA_ELEMENTS =
       AllowList.parseNames("Data SchemaData SimpleData SimpleArrayData displayName value");
 
-  /** The names in one ExtendedData element that have a value. */
-  private record Attributes(String path, List<String> names) {}
+  /** The names in one ExtendedData element that have a value, with that value. */
+  private record Attributes(String path, List<Map.Entry<String, String>> entries) {
+    List<String> listNames() {
+      return entries.stream().map(Map.Entry::getKey).toList();
+    }
+  }
 
   /** A geometry, and the altitude mode that it has or inherits. */
   private record Member(XmlElement geometry, TextField altitudeMode) {}
@@ -136,8 +141,12 @@ final class KmlReader {
 
   private void readMarkers(XmlElement placemark, List<Member> points, List<Volume> volumes) {
     if (volumes.isEmpty()) {
-      listAttributes(placemark)
-          .forEach(data -> FreeFormAttributes.checkPointNames(data.path(), data.names(), context));
+      for (Attributes data : listAttributes(placemark)) {
+        FreeFormAttributes.checkPointNames(data.path(), data.listNames(), context);
+        if (hasClosures()) {
+          data.entries().forEach(entry -> FreeFormAttributes.checkPointValue(data.path(), entry.getKey(), entry.getValue(), context));
+        }
+      }
     }
     if (hasClosures()) {
       ClosureGeometry.addMarkers(
@@ -207,10 +216,10 @@ final class KmlReader {
                 data.streamDescendants()
                     .filter(entry -> entry.getText().isPresent())
                     .map(entry ->
-                        DATA_ELEMENTS.containsName(entry.getName())
+                        Map.entry(DATA_ELEMENTS.containsName(entry.getName())
                             ? entry.getAttribute("name").text()
-                            : entry.getName())
-                    .filter(name -> !name.isEmpty())
+                            : entry.getName(), entry.getText().text()))
+                    .filter(entry -> !entry.getKey().isEmpty())
                     .toList()))
         .toList();
   }
@@ -218,7 +227,7 @@ final class KmlReader {
   private void checkAreaAttributes(
       List<Attributes> attributes, Set<FreeFormAttributes.Quantity> determinedQuantities) {
     for (Attributes data : attributes) {
-      FreeFormAttributes.checkNames(data.path(), data.names(), determinedQuantities, context);
+      FreeFormAttributes.checkNames(data.path(), data.listNames(), determinedQuantities, context);
     }
   }
 
@@ -227,12 +236,12 @@ final class KmlReader {
     Set<FreeFormAttributes.Quantity> quantities =
         FreeFormAttributes.listRouteQuantities(context.options());
     for (Attributes data : listAttributes(placemark)) {
-      FreeFormAttributes.checkRouteNames(data.path(), data.names(), quantities, context);
+      FreeFormAttributes.checkRouteNames(data.path(), data.listNames(), quantities, context);
     }
     // The time of a container is usually that of its export, and a route must have its own.
     quantities.add(FreeFormAttributes.Quantity.TIME);
     for (Attributes data : inheritedData) {
-      FreeFormAttributes.checkRouteNames(data.path(), data.names(), quantities, context);
+      FreeFormAttributes.checkRouteNames(data.path(), data.listNames(), quantities, context);
     }
   }
 

@@ -1,5 +1,8 @@
 package com.nightjar.skyway.importer;
 
+import com.uber.h3core.util.LatLng;
+import org.locationtech.jts.geom.Envelope;
+import java.util.List;
 import com.nightjar.skyway.model.AirspaceConfig;
 import com.nightjar.skyway.model.RequestException;
 import org.jspecify.annotations.Nullable;
@@ -12,13 +15,41 @@ final class LayerConverter {
   /** No terrain is higher, above sea level or above the ellipsoid. */
   private static final double MAX_TERRAIN_METERS = 9000;
 
+  /** One ground elevation is taken to hold for zones that lie within this distance. */
+  private static final double MAX_SITE_METERS = 2000;
+
   private final ImportContext context;
   private final AirspaceConfig config;
   private Height.@Nullable Reference groundReference;
 
-  LayerConverter(ImportContext context) {
+/** How far the ground under a closure may lie from the stated elevation. */
+private double groundVariationMeters;
+
+LayerConverter(ImportContext context) {
     this.context = context;
     config = context.airspace().getConfig();
+  }
+
+  /** Takes the ground under the closures of {@code features} as unknown if they are far apart. */
+  void limitGroundToOneSite(List<Feature> features) {
+    if (context.options().groundVariationMeters() instanceof Double statedMeters) {
+      groundVariationMeters = statedMeters;
+      return;
+    }
+    Envelope centers = new Envelope();
+    for (Feature feature : features) {
+      if (feature instanceof Feature.Area area && area.isClosure()) {
+        area.volumes().stream()
+            .filter(volume -> isAbsolute(volume.lower()) || isAbsolute(volume.upper()))
+            .forEach(volume -> centers.expandToInclude(volume.shape().geometry().getEnvelopeInternal().centre()));
+      }
+    }
+    if (!centers.isNull() && context.options().groundElevationMeters() != null
+        && Shape.measureMeters(new LatLng(centers.getMinY(), centers.getMinX()), new LatLng(centers.getMaxY(), centers.getMaxX())) > MAX_SITE_METERS) {
+      groundVariationMeters = MAX_TERRAIN_METERS;
+      context.addWarning(
+          "the zones are too far apart for one ground elevation, so those with heights above sea level or the ellipsoid close all layers; --ground-variation-m closes less");
+    }
   }
 
   double getCeilingMeters() {
@@ -79,6 +110,11 @@ final class LayerConverter {
   long convertClosureVolume(String name, Volume volume) {
     double lowerMeters = convertLowerLimit(volume.lower());
     double upperMeters = convertUpperLimit(volume.upper());
+    // No ground puts reversed limits of one reference in order.
+    if (upperMeters >= lowerMeters || isAbsolute(volume.lower()) != isAbsolute(volume.upper())) {
+      lowerMeters -= isAbsolute(volume.lower()) ? groundVariationMeters : 0;
+      upperMeters += isAbsolute(volume.upper()) ? groundVariationMeters : 0;
+    }
     if (upperMeters < Math.max(lowerMeters, -MAX_DEPTH_METERS)) {
       context.rejectZone(name, createEmptyError(Math.max(0, lowerMeters), upperMeters));
       return 0;
@@ -165,4 +201,8 @@ final class LayerConverter {
           "a height is %.1f m below the ground; check --ground-elevation-m", -meters);
     }
   }
+
+private static boolean isAbsolute(@Nullable Height height) {
+ return height != null && height.reference() != Height.Reference.GROUND;
+}
 }

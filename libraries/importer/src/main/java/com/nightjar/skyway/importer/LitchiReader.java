@@ -1,5 +1,6 @@
 package com.nightjar.skyway.importer;
 
+import com.uber.h3core.util.LatLng;
 import com.nightjar.skyway.model.RequestException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -49,8 +50,6 @@ final class LitchiReader {
 
   Feature readMission() {
     validateHeader();
-    context.addWarning(
-        "a Litchi CSV has no home point or finish action, so the flight is taken to start at its first waypoint and land at its last");
     List<Waypoint> waypoints = new ArrayList<>();
     SpeedRange previousSpeed = null;
     for (TableRow row : rows) {
@@ -71,11 +70,46 @@ final class LitchiReader {
               readHold(row)));
       previousSpeed = speed;
     }
+    LatLng home = addTakeOff(waypoints);
+    addFinish(waypoints, home);
     return new Feature.Route(
         "mission",
         SpeedProfile.delayMission(waypoints, context.options()),
         context.options().start(),
         context.options().end());
+  }
+
+  /** Adds the leg to the first waypoint, and returns the take-off point. */
+  private LatLng addTakeOff(List<Waypoint> waypoints) {
+    Waypoint first = waypoints.getFirst();
+    LatLng home = context.options().mission().findTakeOffPoint(first.location());
+    if (home == null) {
+      throw RequestException.createInvalid(
+          "a Litchi CSV does not state where the aircraft takes off and returns to; %s", MissionOptions.TAKE_OFF_HINT);
+    }
+    if (!home.equals(first.location())) {
+      SpeedRange speed =
+          WpmlReader.TRANSIT_SPEED
+              .includeRange(SpeedRange.findOption(context.options()))
+              .includeRange(getField(rows.getFirst(), "speed(m/s)").readOptionalSpeed());
+      waypoints.set(0, new Waypoint(first.location(), first.height(), first.radiusMeters(), new Waypoint.Leg(speed), first.hold()));
+      waypoints.addFirst(new Waypoint(home, Height.GROUND_LEVEL));
+    }
+    return home;
+  }
+
+  /** Without a stated action, a landing precedes the return. It may take no time, so both fit. */
+  private void addFinish(List<Waypoint> waypoints, LatLng home) {
+    MissionOptions.FinishAction action = context.options().mission().finishAction();
+    if (action == MissionOptions.FinishAction.LAND) {
+      return;
+    }
+    Waypoint last = waypoints.getLast();
+    SpeedRange speed = WpmlReader.TRANSIT_SPEED.includeRange(last.leg().speed());
+    if (action == null) {
+      waypoints.add(new Waypoint(last.location(), Height.GROUND_LEVEL, new Waypoint.Leg(speed)));
+    }
+    waypoints.add(new Waypoint(home, null, new Waypoint.Leg(speed, null, Waypoint.HeightTolerance.NONE, Waypoint.LegType.RETURN)));
   }
 
   private void validateHeader() {

@@ -16,20 +16,6 @@ final class MavlinkInterpreter {
     UNKNOWN
   }
 
-  /** The kinds of aircraft whose paths differ. */
-  enum Airframe {
-    ROTORCRAFT,
-    FIXED_WING,
-    VTOL,
-    /** The file names no airframe, but has an item or a speed that suggests a fixed wing. */
-    PROBABLE_FIXED_WING,
-    UNKNOWN;
-
-    boolean hasWings() {
-      return this != ROTORCRAFT && this != UNKNOWN;
-    }
-  }
-
   // MAV_CMD values.
   static final int WAYPOINT = 16;
   private static final int LOITER_TURNS = 18;
@@ -45,9 +31,6 @@ final class MavlinkInterpreter {
   private static final int CHANGE_SPEED = 178;
   private static final int LAND_START = 189;
   private static final int VTOL_TRANSITION = 3000;
-
-  /** The first parameter of a VTOL_LAND that descends as a fixed wing. */
-  private static final int SPIRAL_APPROACH = 1;
 
   /** The highest MAV_CMD value of a navigation command. */
   private static final int LAST_NAVIGATION_COMMAND = 95;
@@ -76,9 +59,6 @@ final class MavlinkInterpreter {
   /** The lower bound of ArduPlane's AIRSPEED_MIN, in m/s. A fixed wing cruises faster. */
   private static final double MIN_FIXED_WING_SPEED = 5;
 
-  /** The upper bound of ArduCopter's WPNAV_SPEED, in m/s. */
-  private static final double MAX_ROTORCRAFT_SPEED = 20;
-
   private static final int PARAMETER_COUNT = 7;
   private static final int MAX_TURN_COUNT = 1000;
 
@@ -99,33 +79,33 @@ final class MavlinkInterpreter {
     airspeed = path.getSpeed();
   }
 
-  /** Returns the airframe that {@code items} and the speeds suggest, for a file that names none. */
-  static Airframe inferAirframe(List<JsonField> items, ImportOptions options) {
+  /** Returns the airframe that covers every aircraft which can fly a file that names none. */
+  static Airframe inferAirframe(List<JsonField> items, ImportContext context) {
+    ImportOptions options = context.options();
+    Airframe statedAirframe = options.mission().airframe();
+    if (statedAirframe != null) {
+      return statedAirframe;
+    }
+    if (items.stream().anyMatch(MavlinkInterpreter::requiresWings)) {
+      return Airframe.VTOL;
+    }
     Double statedSpeed = options.speedMetersPerSecond();
     double maxSpeed =
         items.stream()
             .filter(item -> item.getField("command").readNumber(0) == CHANGE_SPEED)
             .mapToDouble(item -> item.getField("params").getElement(1).readNumber(0))
             .reduce(statedSpeed == null ? 0 : statedSpeed, Math::max);
-    boolean isTooSlow = statedSpeed != null && maxSpeed <= MIN_FIXED_WING_SPEED;
-    Airframe airframe =
-        maxSpeed > MAX_ROTORCRAFT_SPEED ? Airframe.PROBABLE_FIXED_WING : Airframe.UNKNOWN;
-    for (JsonField item : items) {
-      int command = (int) item.getField("command").readNumber(0);
-      String pattern = item.getField("complexItemType").readName("");
-      // The first parameter of a take-off is the pitch of a fixed wing.
-      if (pattern.equals("fwLandingPattern")
-          || (command == TAKEOFF
-              && !isTooSlow
-              && item.getField("params").getElement(0).readNumber(0) > 0)) {
-        return Airframe.PROBABLE_FIXED_WING;
-      }
-      if (pattern.equals("vtolLandingPattern")
-          || Set.of(VTOL_TAKEOFF, VTOL_LAND, VTOL_TRANSITION).contains(command)) {
-        airframe = Airframe.VTOL;
-      }
+    if (statedSpeed != null && maxSpeed <= MIN_FIXED_WING_SPEED) {
+      return Airframe.ROTORCRAFT;
     }
-    return airframe;
+    context.addWarning(
+        "the file names no airframe, so the climb and turns of a fixed wing are covered too; --airframe rotorcraft reserves less");
+    return Airframe.VTOL;
+  }
+
+  private static boolean requiresWings(JsonField item) {
+    return item.getField("complexItemType").readName("").endsWith("LandingPattern")
+        || Set.of(VTOL_TAKEOFF, VTOL_LAND, VTOL_TRANSITION).contains((int) item.getField("command").readNumber(0));
   }
 
   /**
@@ -182,13 +162,12 @@ final class MavlinkInterpreter {
         addTakeOff(
             readLocation(parameters),
             readHeight(item, terrainHeight),
-            command == TAKEOFF && airframe.hasWings() && airframe != Airframe.VTOL);
+            command == TAKEOFF && airframe.hasWings());
         path.markHeightReached();
       }
       case LAND, VTOL_LAND -> {
         if (command == VTOL_LAND
-            && firmware != Firmware.PX4
-            && parameters.getElement(0).readNumber(0) == SPIRAL_APPROACH) {
+            && firmware != Firmware.PX4 && airframe.hasWings()) {
           addSpiralApproach(item, terrainHeight);
         }
         if (hasLocation(parameters)) {
@@ -213,7 +192,7 @@ final class MavlinkInterpreter {
     path.setOffsetRadius(0);
   }
 
-  /** ArduPlane circles to the item's altitude, and then until it can turn into the wind. */
+  /** ArduPlane circles to the item's altitude, and then until it can turn into the wind. Its parameter Q_OPTIONS can select that approach, so the item cannot rule it out. */
   private void addSpiralApproach(JsonField item, @Nullable Height terrainHeight) {
     JsonField parameters = item.getField("params");
     path.addLoiter(
@@ -238,10 +217,6 @@ final class MavlinkInterpreter {
   }
 
   private double readLoiterRadius(JsonField radius) {
-    if (airframe == Airframe.UNKNOWN) {
-      // A probable rotorcraft stays where it is, so consecutive default radii do not add up.
-      return Math.max(readRadius(radius), readCircleRadius(radius) - path.getOffsetRadius());
-    }
     return airframe == Airframe.ROTORCRAFT ? readRadius(radius) : readCircleRadius(radius);
   }
 
@@ -343,8 +318,7 @@ final class MavlinkInterpreter {
   private void changeGroundSpeed(@Nullable SpeedRange speed) {
     replaceSpeed(speed);
     if (firmware != Firmware.PX4
-        && (airframe.hasWings()
-            || (airframe == Airframe.UNKNOWN && path.getDefaultSpeed() != null))) {
+        && airframe.hasWings()) {
       path.includeSpeed(airspeed);
       minimumGroundSpeed = speed == null ? 0 : speed.maximum();
     }

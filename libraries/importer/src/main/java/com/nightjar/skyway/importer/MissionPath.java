@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The path of a MAVLink mission so far, and the speeds that apply to its next leg. */
 final class MissionPath {
-  /** The default RTL_ALTITUDE of ArduPlane, to which it descends on its way home. */
-  private static final double RETURN_HEIGHT_METERS = 100;
+  /** A fixed wing circles at home after its return, until its pilot lands it. */
+  private static final Waypoint.Hold RETURN_CIRCLING = Waypoint.Hold.createOptional(300);
 
   /** The position error, which the default margin includes only for a rotorcraft. */
   private static final Waypoint.HeightTolerance FIXED_WING_TOLERANCE =
@@ -21,7 +21,7 @@ final class MissionPath {
   private static final double TURN_ACCELERATION = 9.8;
 
   private final ImportContext context;
-  private final MavlinkInterpreter.Airframe airframe;
+  private final Airframe airframe;
   private final Waypoint.HeightTolerance baseTolerance;
   private final double homeElevationMeters;
   private final @Nullable SpeedRange defaultSpeed;
@@ -50,7 +50,7 @@ final class MissionPath {
   /** {@code estimatedSpeed} is the planner's estimate of the autopilot's default speed. */
   MissionPath(
       ImportContext context,
-      MavlinkInterpreter.Airframe airframe,
+      Airframe airframe,
       LatLng home,
       double homeElevationMeters,
       @Nullable SpeedRange estimatedSpeed) {
@@ -160,25 +160,16 @@ final class MissionPath {
     includeDefaultSpeed();
     LatLng home = waypoints.getFirst().location();
     resetTerrain();
-    Waypoint.Leg leg = createLeg(Waypoint.LegType.RETURN, getReturnTolerance());
-    waypoints.add(new Waypoint(home, null, radiusMeters, leg, Waypoint.Hold.NONE));
+    boolean hasWings = airframe.hasWings();
+    Waypoint.Leg leg = createLeg(Waypoint.LegType.RETURN, hasWings ? Waypoint.HeightTolerance.TO_GROUND : Waypoint.HeightTolerance.NONE);
+    boolean isCircling = hasWings && context.options().end() == null;
+    waypoints.add(new Waypoint(home, null, radiusMeters, leg, isCircling ? RETURN_CIRCLING : Waypoint.Hold.NONE));
     addLanding(home, radiusMeters);
     flownWaypointCount = Math.min(flownWaypointCount, waypoints.size());
-    if (radiusMeters > 0 && context.options().end() == null) {
+    if (isCircling) {
       context.addWarning(
-          "a fixed wing may circle at home after its return; it is taken to land at once, so pass --end for a later landing");
+          "a fixed wing circles at home after its return; %.0f s are held for that, so pass --end for a later landing".formatted(RETURN_CIRCLING.seconds()));
     }
-  }
-
-  private Waypoint.HeightTolerance getReturnTolerance() {
-    if (airframe.hasWings()) {
-      return Waypoint.HeightTolerance.TO_GROUND;
-    }
-    Height height = getLastWaypoint().height();
-    return airframe == MavlinkInterpreter.Airframe.ROTORCRAFT || height == null
-        ? Waypoint.HeightTolerance.NONE
-        : new Waypoint.HeightTolerance(
-            Math.max(0, measureAboveHome(height) - RETURN_HEIGHT_METERS), 0);
   }
 
   /**
@@ -281,17 +272,10 @@ final class MissionPath {
           "%s returns to launch, which may lead to %s; replace it with waypoints and a landing",
           returnItemPath, alternateDestination);
     }
-    if (airframe == MavlinkInterpreter.Airframe.PROBABLE_FIXED_WING) {
-      context.addWarning(
-          "the take-off pitch, landing pattern or speed suggests a fixed wing, so its climb and turns are covered too");
-    } else if (airframe == MavlinkInterpreter.Airframe.UNKNOWN) {
-      context.addWarning(
-          "the aircraft is taken as a rotorcraft; give a fixed wing a take-off pitch");
-    }
     List<Waypoint> route = airframe.hasWings() ? widenTurns() : waypoints;
     return new Feature.Route(
         "mission",
-        airframe == MavlinkInterpreter.Airframe.FIXED_WING
+        airframe == Airframe.FIXED_WING
             ? route
             : SpeedProfile.delayMission(route, context.options()),
         context.options().start(),

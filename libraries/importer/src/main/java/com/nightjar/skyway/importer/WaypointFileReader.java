@@ -45,8 +45,8 @@ final class WaypointFileReader {
             .mapToObj(index -> convertRow(rows.get(index), index - 1))
             .toList();
     JsonField home = items.getFirst().getField("params");
-    MavlinkInterpreter.Airframe airframe =
-        MavlinkInterpreter.inferAirframe(items, context.options());
+    Airframe airframe =
+        MavlinkInterpreter.inferAirframe(items, context);
     MissionPath path =
         new MissionPath(
             context,

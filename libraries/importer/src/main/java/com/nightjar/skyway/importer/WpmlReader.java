@@ -33,8 +33,8 @@ final class WpmlReader {
   private static final AllowList TURN_CHILDREN =
       AllowList.parseNames("waypointTurnMode waypointTurnDampingDist");
 
-  /** The file does not state the speed of the return, which is a setting of the aircraft. */
-  private static final SpeedRange RETURN_SPEED = new SpeedRange(5, 15);
+  /** Bounds the speed of a leg that a setting of a DJI aircraft decides, such as its return. */
+  static final SpeedRange TRANSIT_SPEED = new SpeedRange(5, 15);
 
   /** A range of waypoint indexes, and the duration that the file states for it, or 0. */
   private record Wayline(int firstIndex, int endIndex, double durationSeconds) {}
@@ -109,7 +109,7 @@ final class WpmlReader {
               .formatted(ceilingMeters));
     }
     Waypoint.Leg lastLeg = waypoints.getLast().leg();
-    SpeedRange speed = RETURN_SPEED.includeRange(transitSpeed).includeRange(lastLeg.speed());
+    SpeedRange speed = TRANSIT_SPEED.includeRange(transitSpeed).includeRange(lastLeg.speed());
     waypoints.add(
         new Waypoint(
             home,
@@ -160,10 +160,13 @@ final class WpmlReader {
   }
 
   private LatLng readHome(TextField point) {
+    LatLng statedPoint = context.options().mission().findTakeOffPoint(waypoints.getFirst().location());
+    if (statedPoint != null) {
+      return statedPoint;
+    }
     if (!point.isPresent()) {
-      context.addWarning(
-          "the file has no takeOffRefPoint, so the take-off is taken to be at the first waypoint");
-      return waypoints.getFirst().location();
+      throw RequestException.createInvalid(
+          "the file has no takeOffRefPoint, so its first leg and its return are unknown; %s", MissionOptions.TAKE_OFF_HINT);
     }
     double[] tuple = point.readTuple(",");
     return Shape.createLocation(point.path(), tuple[0], tuple[1]);

@@ -70,6 +70,7 @@ class AttributeCheckTest {
   @ParameterizedTest
   @ValueSource(strings = {"Wait Time", "Orbit Radius", "CruiseSpeed"})
   void checksEachWordOfACsvColumn(String name) throws IOException {
+    fixture.takeOffPoint = "first-waypoint";
     assertRefusalUnlessIgnored(
         name, "latitude,longitude,altitude(m)," + name + "\n47.4,8.5,45,9\n47.4,8.51,45,9\n");
   }

@@ -35,7 +35,12 @@ final class ImportFixture {
   AreaRole polygonRole;
   Margins margins = new Margins(0, 0, 0);
   Set<String> ignoredAttributes = Set.of();
-  List<String> warnings;
+  Double groundVariationMeters;
+ String takeOffPoint;
+ MissionOptions.FinishAction finishAction;
+ Airframe airframe;
+ List<String> warnings;
+ int zoneErrorCount;
 
   List<Plan> importText(String text) throws IOException {
     return importBytes(text.getBytes(StandardCharsets.UTF_8));
@@ -53,11 +58,12 @@ final class ImportFixture {
                 groundMeters,
                 polygonRole,
                 margins,
-                ignoredAttributes),
+                ignoredAttributes, groundVariationMeters, new MissionOptions(takeOffPoint, finishAction, airframe)),
             NOW);
     warnings = List.of();
     List<Plan> plans = importer.importPlans(new ByteArrayInputStream(content), "acme", reference);
     warnings = importer.listWarnings();
+zoneErrorCount = importer.countZoneErrors();
     return plans;
   }
 

@@ -75,11 +75,13 @@ class MissionCoverTest {
   @ParameterizedTest
   @MethodSource("listMissionsWithStops")
   void allowsForTheAccelerationAtEachStop(String mission) throws IOException {
+    setTakeOffPoint(mission);
     assertThat(fixture.importTriples(mission)).contains(createTriple(47.4, 8.5632, 70, 850));
   }
 
   @Test
   void allowsAWaylineItsStatedDuration() throws IOException {
+    fixture.takeOffPoint = "first-waypoint";
     assertThat(
             fixture.importTriples(WPML.formatted("", "<duration>900</duration>" + TWO_PLACEMARKS)))
         .contains(createTriple(47.4, 8.53, 70, 70 + 900));
@@ -137,7 +139,8 @@ class MissionCoverTest {
             createMission(PX4, FIXED_WING, createItem(18, "30,0,100,0,47.4,8.51,70"), LAND),
             listMissionsWithStops().getFirst(),
             RouteFormatTest.LITCHI.replace(",10\n", ",30\n"))) {
-      assertThatThrownBy(() -> fixture.importText(mission)).hasMessageContaining("takes at least");
+      setTakeOffPoint(mission);
+assertThatThrownBy(() -> fixture.importText(mission)).hasMessageContaining("takes at least");
     }
   }
 
@@ -181,6 +184,7 @@ class MissionCoverTest {
 
   @Test
   void refusesADjiReturnAboveTheCeiling() throws IOException {
+    fixture.takeOffPoint = "first-waypoint";
     String mission = WPML.formatted("<globalRTHHeight>500</globalRTHHeight>", TWO_PLACEMARKS);
     assertThatThrownBy(() -> fixture.importText(mission))
         .hasMessageContainingAll("globalRTHHeight", "ceiling");
@@ -210,13 +214,7 @@ class MissionCoverTest {
         .containsAll(Importer.coverCircle(47.4, 8.54, 320, AIRSPACE).stream().boxed().toList());
   }
 
-  @Test
-  void takesATakeOffPitchAsTheSignOfAFixedWing() throws IOException {
-    fixture.speed = 20.0;
-    assertThat(fixture.importTriples(WAYPOINT_FILE.replace("\t22\t0", "\t22\t15")))
-        .contains(createTriple(47.4, 8.492, 60, 30));
-    assertThat(listLayers(fixture.importTriples(WAYPOINT_FILE), 47.4, 8.492)).isEmpty();
-  }
+
 
   @Test
   void coversAFixedWingWithoutAPitchAtASpeedThatNoCopterFlies() throws IOException {
@@ -267,6 +265,7 @@ class MissionCoverTest {
 
   @Test
   void keepsTheRadiusOfConsecutiveHoldsWithoutAPosition() throws IOException {
+    fixture.airframe = Airframe.ROTORCRAFT;
     int genericType = 0;
     String holds = String.join(",", Collections.nCopies(10, createItem(19, "10,0,0,0,0,0,70")));
     assertThat(listLayers(importItems(ARDUPILOT, genericType, EAST, holds, LAND), 47.4, 8.549))
@@ -305,4 +304,9 @@ class MissionCoverTest {
         .mapToObj(index -> template.formatted(8.5 + 0.0008 * index, index))
         .collect(Collectors.joining(separator));
   }
+
+/** Only a MAVLink mission states its own take-off point. */
+private void setTakeOffPoint(String mission) {
+ fixture.takeOffPoint = mission.startsWith("{") || mission.startsWith("QGC") ? null : "first-waypoint";
+}
 }

@@ -102,6 +102,7 @@ class RouteFormatTest {
   /** The trigger may act at the first point, so it gets the time of one that stops there. */
   @Test
   void readsWpmlTriggerThatIncludesFirstPoint() throws IOException {
+    fixture.takeOffPoint = "first-waypoint";
     String hover =
         WPML.replace(
             "<w:actionGroup>",
@@ -127,6 +128,7 @@ class RouteFormatTest {
 
   @Test
   void followsTheSpeedsAndHoversOfAWayline() throws IOException {
+    fixture.takeOffPoint = "first-waypoint";
     assertThat(fixture.importTriples(WPML))
         .contains(
             createTriple(47.4, 8.52, 70, 753), createTriple(47.41, 8.54, 70, 1506 + 600 + 111))
@@ -160,6 +162,7 @@ class RouteFormatTest {
 
   @Test
   void readsLitchiAsSpreadsheetsSaveIt() throws IOException {
+    fixture.takeOffPoint = "first-waypoint";
     Set<ImportFixture.Triple> expected = fixture.importTriples(LITCHI);
     assertThat(expected).contains(createTriple(47.41, 8.54, 70, 412 + 600));
     for (String text :
@@ -180,12 +183,14 @@ class RouteFormatTest {
   void refusesUnknownContentByName() {
     assertRefusal("gx:shift", KML.replace("altitudeOffset", "shift"));
     assertRefusal("NetworkLink", KML.replace("<Placemark>", "<NetworkLink/><Placemark>"));
-    assertRefusal("finishAction", WPML.replace("autoLand", "noAction"));
+    
     assertRefusal("orbit", WPML.replace(">hover<", ">orbit<"));
     assertRefusal("w:repeatCount", WPML.replace("waypointSpeed", "repeatCount"));
     assertRefusal("speed(mph)", LITCHI.replace("m/s", "mph"));
     assertRefusal("actiontype1 of row 2", LITCHI.replace("-1", "9"));
     assertRefusal("hover", GPX.replace("<ele>", "<extensions><hover>60</hover></extensions><ele>"));
+fixture.takeOffPoint = "first-waypoint";
+assertRefusal("finishAction", WPML.replace("autoLand", "noAction"));
   }
 
   @Test

@@ -55,6 +55,12 @@ final class TokenCommand implements Callable<Integer> {
           "The token's lifetime (default: ${DEFAULT-VALUE}). To end it sooner, see 'skyway operator revoke-tokens'.")
   private long lifetimeHours;
 
+  @Option(
+      names = "--generation",
+      paramLabel = "N",
+      description = "How often the operator's tokens were revoked. It is used only if no node answers (default: 0).")
+  private long offlineGeneration;
+
   @Override
   public Integer call() throws IOException {
     UsageException.requireRange(
@@ -71,11 +77,12 @@ final class TokenCommand implements Callable<Integer> {
     }
     TokenSigner signer = new TokenSigner(signingKeyPath);
     Instant expiry = Instant.now().plus(Duration.ofHours(lifetimeHours));
+    TokenClock.IssueClaims claims = TokenClock.readIssueClaims(clusterDirectory, signer, operator).orElseGet(() -> new TokenClock.IssueClaims(Instant.now(), offlineGeneration));
     spec.commandLine()
         .getOut()
         .println(
             signer.signToken(
-                operator, scopes, TokenClock.readIssueTime(clusterDirectory, signer), expiry));
+                operator, scopes, claims.time(), expiry, claims.generation()));
     return 0;
   }
 }

@@ -76,10 +76,7 @@ public final class OperatorCommand {
                   client,
                   change.getOperator(),
                   target.createFactory(settings ->
-                      settings.tokensRevokedBefore() != null
-                              && settings.tokensRevokedBefore().isAfter(time)
-                          ? settings
-                          : settings.withAccess(settings.suspended(), time))));
+                      settings.revokeTokens(time))));
       Thread.sleep(Duration.between(Instant.now(), localTime));
       return exitCode;
     }

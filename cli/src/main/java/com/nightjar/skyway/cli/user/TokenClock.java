@@ -1,5 +1,9 @@
 package com.nightjar.skyway.cli.user;
 
+import com.nightjar.skyway.api.ConfigurationAnswer;
+import com.nightjar.skyway.model.OperatorSettings;
+import java.util.Objects;
+import java.util.Optional;
 import com.nightjar.skyway.api.RecoveryAnswer;
 import com.nightjar.skyway.client.ClientConfig;
 import com.nightjar.skyway.client.SkywayClient;
@@ -39,17 +43,32 @@ public final class TokenClock {
     return isDisputed || isLocalClockEqual ? Instant.now() : Instant.now().plus(offset);
   }
 
-  /** Returns this machine's time if no node answers, since tokens are also issued offline. */
-  public static Instant readIssueTime(Path clusterDirectory, TokenSigner signer) {
+  /** The claims that order a new token after the revocations so far, and before later ones. */
+  public record IssueClaims(Instant time, long generation) {}
+
+  /** Returns nothing if no node answers, since tokens are also issued offline. */
+  public static Optional<IssueClaims> readIssueClaims(Path clusterDirectory, TokenSigner signer, String operator) {
     String token =
         signer.signToken(
-            "token-clock", Set.of(Scope.MONITOR), Instant.now().plus(PROBE_TOKEN_LIFETIME));
+            "token-clock", Set.of(Scope.CONFIGURATION), Instant.now().plus(PROBE_TOKEN_LIFETIME));
     try (SkywayClient client =
         SkywayClient.connect(createConfig(clusterDirectory).withToken(() -> token))) {
-      return readTime(client);
+      long generation = readGeneration(client, operator);
+      try {
+        return Optional.of(new IssueClaims(readTime(client), generation));
+      } catch (RequestException _) {
+        return Optional.of(new IssueClaims(Instant.now(), generation));
+      }
     } catch (IOException | UncheckedIOException | RequestException _) {
-      return Instant.now();
+      return Optional.empty();
     }
+  }
+
+  /** A lagging node can report an earlier generation, which only makes the token invalid. */
+  private static long readGeneration(SkywayClient client, String operator) {
+    OperatorSettings settings =
+        client.readJson("/v1/configuration", ConfigurationAnswer.class).toConfiguration().findOperatorSettings(operator);
+    return settings == null ? 0 : Objects.requireNonNullElse(settings.tokenGeneration(), 0L);
   }
 
   private static ClientConfig createConfig(Path clusterDirectory) throws IOException {
@@ -61,4 +80,8 @@ public final class TokenClock {
         .withCaCertificate(cluster.getSecurityFiles().getCaCertificate())
         .withTimeouts(TIMEOUT, TIMEOUT.dividedBy(2));
   }
+
+public static Instant readIssueTime(Path clusterDirectory, TokenSigner signer) {
+ return readIssueClaims(clusterDirectory, signer, "").map(IssueClaims::time).orElseGet(Instant::now);
+}
 }

@@ -1,5 +1,9 @@
 package com.nightjar.skyway.cli.user;
 
+import com.nightjar.skyway.server.cluster.SecurityFiles;
+import com.nightjar.skyway.server.security.TokenSigner;
+import com.nightjar.skyway.server.security.Scope;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -82,6 +86,19 @@ class ClientClockTest {
                 .runWithToken(runProgram(issuerOffset, "token --operator=acme"), "flights")
                 .exitCode())
         .isZero();
+  }
+
+  /** No node sees the token before its claim iat has passed. */
+  @Test
+  void revokesTokenThatFastClockSignedOffline() throws Exception {
+    runWithClock("+0", "authority", "operator revoke-tokens acme");
+    TokenSigner signer = new TokenSigner(new SecurityFiles(directory.resolve("cluster")).getTokenSigningKey());
+    Instant now = Instant.now();
+    String earlier = signer.signToken("acme", Set.of(Scope.PLANS), now, now.plusSeconds(600), 0);
+    String later = signer.signToken("acme", Set.of(Scope.PLANS), now, now.plusSeconds(600), 1);
+
+    assertThat(cluster.runWithToken(earlier, "flights").errors()).contains("its generation is 0, expected 1");
+    assertThat(cluster.runWithToken(later, "flights").exitCode()).isZero();
   }
 
   private void submitFlight(Duration startOffset) throws IOException {

@@ -35,7 +35,7 @@ public record ImportOptions(
   }
 
   /** Creates options for a flight that is no mission. */
-  ImportOptions(@Nullable Instant start, @Nullable Instant end, @Nullable Double altitudeMeters, @Nullable Double speedMetersPerSecond, @Nullable Double groundElevationMeters, @Nullable AreaRole polygonRole, Margins margins, Set<String> ignoredAttributes) {
+ public ImportOptions(@Nullable Instant start, @Nullable Instant end, @Nullable Double altitudeMeters, @Nullable Double speedMetersPerSecond, @Nullable Double groundElevationMeters, @Nullable AreaRole polygonRole, Margins margins, Set<String> ignoredAttributes) {
     this(start, end, altitudeMeters, speedMetersPerSecond, groundElevationMeters, polygonRole, margins, ignoredAttributes, null, MissionOptions.NONE);
   }
 

@@ -1,5 +1,7 @@
 package com.nightjar.skyway.server.http;
 
+import java.net.InetAddress;
+import io.netty.util.NetUtil;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.RequestException;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -9,12 +11,13 @@ import java.util.List;
 /** An insecure cluster has no token to keep the pages of other sites from filing plans. */
 final class OriginCheck {
   private static final AsciiString FETCH_SITE_HEADER = AsciiString.cached("sec-fetch-site");
+ private static final AsciiString AUTHORITY_HEADER = AsciiString.cached(":authority");
 
   /** A page cannot set any of them without a preflight request, which the API never allows. */
   private static final List<AsciiString> HOST_HEADERS =
       List.of(
           HttpHeaderNames.HOST,
-          AsciiString.cached(":authority"),
+          AUTHORITY_HEADER,
           AsciiString.cached("x-forwarded-host"));
 
   private OriginCheck() {}
@@ -38,5 +41,31 @@ final class OriginCheck {
                 .formatted(origin));
       }
     }
+  }
+
+  /**
+   * Raises {@link RequestException} for a host name that another site's DNS could point at this
+   * node's loopback address. A proxy marks its requests with Via, which a page cannot set.
+   */
+  static void requireLocalHost(RequestHead head) {
+    String authority = head.getHeader(AUTHORITY_HEADER);
+    if (authority == null) {
+      authority = head.getHeader(HttpHeaderNames.HOST);
+    }
+    if (authority == null || head.getHeader(HttpHeaderNames.VIA) != null) {
+      return;
+    }
+    int portIndex = authority.indexOf(':', authority.indexOf(']') + 1);
+    String host = portIndex < 0 ? authority : authority.substring(0, portIndex);
+    if (host.contains(".") && !NetUtil.isValidIpV4Address(host) && !NetUtil.isValidIpV6Address(host) && !host.endsWith(".localhost")) {
+      throw new RequestException(
+          ErrorCode.FORBIDDEN,
+          "Host is \"%.128s\", expected localhost or an IP address at an insecure node on loopback; a proxy must add Via".formatted(authority));
+    }
+  }
+
+  static boolean isLoopbackHost(String host) {
+    InetAddress address = NetUtil.createInetAddressFromIpAddressString(host);
+    return address == null ? host.equalsIgnoreCase("localhost") : address.isLoopbackAddress();
   }
 }

@@ -39,6 +39,7 @@ final class Router {
   private final Endpoints endpoints;
   private final ConnectionLimit connectionLimit;
   private final RequestLog requestLog;
+ private final boolean requiresLocalHost;
   private final ConsoleFiles consoleFiles = new ConsoleFiles();
   private final AtomicReferenceArray<@Nullable Counter> counterByStatus =
       new AtomicReferenceArray<>(600);
@@ -57,6 +58,7 @@ final class Router {
     this.services = services;
     this.registry = registry;
     this.endpoints = new Endpoints(services, registry);
+ requiresLocalHost = !requiresTokens() && OriginCheck.isLoopbackHost(services.config().listenHost());
   }
 
   OpenRequests getOpenRequests() {
@@ -101,6 +103,9 @@ final class Router {
   CompletableFuture<Response> handleRequest(
       RequestHead head, RequestBody.Bytes body, Origin origin) {
     try {
+      if (requiresLocalHost) {
+        OriginCheck.requireLocalHost(head);
+      }
       Target target = findTarget(head);
       return target != null
           ? authenticateRequest(new Request(head, target, body), origin)

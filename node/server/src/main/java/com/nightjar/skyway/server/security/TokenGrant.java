@@ -15,6 +15,7 @@ final class TokenGrant {
   private final String token;
   private final String operator;
   private final Instant issueTime;
+ private final long generation;
   private final ApiSecurity security;
   private final Supplier<Configuration> getConfiguration;
   private final Executor verificationExecutor;
@@ -32,6 +33,7 @@ final class TokenGrant {
     this.token = token;
     operator = Objects.requireNonNull(caller.operator());
     issueTime = caller.issueTime();
+ generation = TokenVerifier.readGeneration(token);
     this.verifier = verifier;
     this.security = security;
     this.getConfiguration = getConfiguration;
@@ -49,6 +51,9 @@ final class TokenGrant {
             ErrorCode.UNAUTHENTICATED,
             "the token is revoked, expected one whose claim iat is %s or later, and not ahead of the cluster's time"
                 .formatted(revocationTime));
+      }
+      if (settings.tokenGeneration() instanceof Long expected && generation < expected) {
+        throw new RequestException(ErrorCode.UNAUTHENTICATED, "the token is revoked: its generation is %d, expected %d".formatted(generation, expected));
       }
     }
     TokenVerifier latestVerifier = security.getVerifier(configuration);

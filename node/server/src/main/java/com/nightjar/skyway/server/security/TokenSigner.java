@@ -22,6 +22,9 @@ public final class TokenSigner {
   /** The issuer and the audience of these tokens. The key ties them to one cluster. */
   static final String CLUSTER_ISSUER = "skyway";
 
+  /** The count of the operator's revocations that the signer knew. No clock affects it. */
+  static final String GENERATION_CLAIM = "generation";
+
   private final ECKey key;
   private final ECDSASigner signer;
 
@@ -42,6 +45,10 @@ public final class TokenSigner {
   }
 
   public String signToken(String operator, Set<Scope> scopes, Instant issueTime, Instant expiry) {
+    return signToken(operator, scopes, issueTime, expiry, /* generation= */ 0);
+  }
+
+  public String signToken(String operator, Set<Scope> scopes, Instant issueTime, Instant expiry, long generation) {
     JWTClaimsSet claims =
         new JWTClaimsSet.Builder()
             .issuer(CLUSTER_ISSUER)
@@ -50,7 +57,7 @@ public final class TokenSigner {
             .claim(
                 "scope",
                 scopes.stream().sorted().map(Scope::getApiName).collect(Collectors.joining(" ")))
-            .issueTime(Date.from(issueTime))
+            .claim(GENERATION_CLAIM, generation == 0 ? null : generation).issueTime(Date.from(issueTime))
             .expirationTime(Date.from(expiry))
             .build();
     JWSHeader header =

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.security;
 
+import java.util.Objects;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.RequestException;
 import com.nimbusds.jose.JOSEException;
@@ -38,9 +39,11 @@ public final class TokenVerifier {
 
   private final Map<String, JWTProcessor<SecurityContext>> processorByIssuer = new HashMap<>();
   private final Map<String, TrustedIssuer> urlIssuerByName = new HashMap<>();
+ private final Map<String, Set<Scope>> scopesByIssuer = new HashMap<>();
 
   TokenVerifier(List<TrustedIssuer> issuers) {
-    for (TrustedIssuer issuer : issuers) {
+ for (TrustedIssuer issuer : issuers) {
+ scopesByIssuer.put(issuer.issuer(), issuer.scopes());
       if (!(issuer.keys() instanceof ImmutableJWKSet)) {
         urlIssuerByName.put(issuer.issuer(), issuer);
       }
@@ -81,9 +84,9 @@ public final class TokenVerifier {
           && claims.getNotBeforeTime().toInstant().minus(MAX_NOT_BEFORE_LEAD).isAfter(now)) {
         throw createUnauthenticated("its claim nbf is " + claims.getNotBeforeTime().toInstant());
       }
-      return new Caller(
-          claims.getSubject(),
-          readScopes(claims),
+      Set<Scope> scopes = readScopes(claims);
+      scopes.retainAll(Objects.requireNonNull(scopesByIssuer.get(issuer)));
+      return new Caller(claims.getSubject(), scopes,
           claims.getExpirationTime().toInstant(),
           claims.getIssueTime() == null ? Instant.EPOCH : claims.getIssueTime().toInstant(),
           () -> {});
@@ -100,6 +103,18 @@ public final class TokenVerifier {
       throw createUnauthenticated(String.valueOf(exception.getMessage())).toStateIndependent();
     } catch (BadJOSEException | JOSEException exception) {
       throw createUnauthenticated(String.valueOf(exception.getMessage()));
+    }
+  }
+
+  /** Returns the generation of a verified token. An outside issuer's passes every generation. */
+  static long readGeneration(String token) {
+    try {
+      JWTClaimsSet claims = parseToken(token).getJWTClaimsSet();
+      return TokenSigner.CLUSTER_ISSUER.equals(claims.getIssuer())
+          ? Objects.requireNonNullElse(claims.getLongClaim(TokenSigner.GENERATION_CLAIM), 0L)
+          : Long.MAX_VALUE;
+    } catch (ParseException exception) {
+      throw createUnauthenticated(String.valueOf(exception.getMessage())).toStateIndependent();
     }
   }
 

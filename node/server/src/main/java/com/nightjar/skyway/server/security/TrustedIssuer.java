@@ -1,5 +1,8 @@
 package com.nightjar.skyway.server.security;
 
+import java.util.stream.Stream;
+import java.util.EnumSet;
+import java.util.Set;
 import com.nightjar.skyway.api.JsonInput;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.TokenIssuers;
@@ -31,14 +34,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An issuer whose tokens are accepted if they name {@code audience} and one of its keys signed
- * them.
+ * them. They grant at most {@code scopes}.
  */
-record TrustedIssuer(String issuer, String audience, JWKSource<SecurityContext> keys) {
+record TrustedIssuer(String issuer, String audience, JWKSource<SecurityContext> keys, Set<Scope> scopes) {
+  /** These reach other operators' plans, and an issuer may use their names for other services. */
+  static final List<String> PRIVILEGED_SCOPES = Stream.of(Scope.AUTHORITY, Scope.CONFIGURATION, Scope.READ).map(Scope::getApiName).toList();
+
   /** The fields that name a file, relative to the list of issuers. */
   static final List<String> FILE_FIELDS = List.of("jwks_file", "ca_file");
 
   private static final List<String> FIELDS =
-      List.of("issuer", "audience", "jwks_file", "jwks_url", "ca_file");
+      List.of("issuer", "audience", "jwks_file", "jwks_url", "ca_file", "privileged_scopes");
   private static final int FETCH_TIMEOUT_MILLIS = 3000;
   private static final int MAX_KEY_SET_BYTES = 256 << 10;
 
@@ -58,7 +64,16 @@ record TrustedIssuer(String issuer, String audience, JWKSource<SecurityContext> 
         url == null
             ? new ImmutableJWKSet<>(parseKeySet(Objects.requireNonNull(issuer.jwks())))
             : createUrlSource(
-                parseUrl(url), certificates == null ? null : createSocketFactory(certificates)));
+                parseUrl(url), certificates == null ? null : createSocketFactory(certificates)), listScopes(issuer.privilegedScopes()));
+  }
+
+  private static Set<Scope> listScopes(List<String> privilegedScopes) {
+    if (!PRIVILEGED_SCOPES.containsAll(privilegedScopes)) {
+      throw RequestException.createInvalid("privileged_scopes is %.200s, expected some of %s", privilegedScopes, PRIVILEGED_SCOPES);
+    }
+    Set<Scope> scopes = EnumSet.allOf(Scope.class);
+    scopes.removeIf(scope -> PRIVILEGED_SCOPES.contains(scope.getApiName()) && !privilegedScopes.contains(scope.getApiName()));
+    return scopes;
   }
 
   static JWKSet parseKeySet(String text) {
@@ -90,6 +105,7 @@ record TrustedIssuer(String issuer, String audience, JWKSource<SecurityContext> 
     String keySet = null;
     String url = null;
     String certificates = null;
+List<String> privilegedScopes = List.of();
     JsonInput.Fields fields = input.startObject(FIELDS);
     while (fields.advanceField()) {
       switch (fields.getName()) {
@@ -98,7 +114,8 @@ record TrustedIssuer(String issuer, String audience, JWKSource<SecurityContext> 
         case "jwks_file" -> keySet = readKeySetFile(input, path);
         case "jwks_url" -> url = readUrl(input);
         case "ca_file" -> certificates = readCertificates(input, path);
-        default -> throw fields.createUnhandled();
+        case "privileged_scopes" -> privilegedScopes = input.readList(JsonInput::readString);
+default -> throw fields.createUnhandled();
       }
     }
     fields.requireFields(List.of("issuer", "audience"));
@@ -106,7 +123,7 @@ record TrustedIssuer(String issuer, String audience, JWKSource<SecurityContext> 
       throw RequestException.createInvalid(
           "%s needs exactly one of jwks_file and jwks_url", input.getPath());
     }
-    return new TokenIssuers.Issuer(issuer, audience, keySet, url, certificates);
+    return new TokenIssuers.Issuer(issuer, audience, keySet, url, certificates, privilegedScopes);
   }
 
   private static String readKeySetFile(JsonInput input, Path path) throws IOException {

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.http;
 
+import java.net.Socket;
 import static com.nightjar.skyway.server.http.TestServer.createCancellation;
 import static com.nightjar.skyway.server.http.TestServer.createFlight;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -327,6 +328,16 @@ class HttpApiTest {
         .sendPost("/v1/plans", createFlight("acme", "a", 1))
         .assertError(403, "cross-site");
     assertThat(server.getReplica().getSubmissionCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"site.test:8000,, 403", "127.0.0.1.site.test,, 403", "site.test, Via: 1.1 proxy, 200", "localhost:8000,, 200", "127.0.0.1:8000,, 200", "[::1]:8000,, 200"})
+  void insecureLoopbackNodeRefusesHostOfAnotherSite(String host, String header, int expectedStatus) throws Exception {
+    try (Socket socket = new Socket("127.0.0.1", client.createRequest("/").build().uri().getPort())) {
+      String request = "GET /v1/state HTTP/1.1\r\nHost: %s\r\n%s\r\n".formatted(host, header == null ? "" : header + "\r\n");
+      socket.getOutputStream().write(request.getBytes(StandardCharsets.US_ASCII));
+      assertThat(new String(socket.getInputStream().readNBytes(12), StandardCharsets.US_ASCII)).isEqualTo("HTTP/1.1 " + expectedStatus);
+    }
   }
 
   @Test

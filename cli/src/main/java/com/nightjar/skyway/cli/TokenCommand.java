@@ -58,7 +58,8 @@ final class TokenCommand implements Callable<Integer> {
   @Option(
       names = "--generation",
       paramLabel = "N",
-      description = "How often the operator's tokens were revoked. It is used only if no node answers (default: 0).")
+      description =
+          "How often the operator's tokens were revoked. It is used only if no node answers (default: 0).")
   private long offlineGeneration;
 
   @Override
@@ -77,12 +78,12 @@ final class TokenCommand implements Callable<Integer> {
     }
     TokenSigner signer = new TokenSigner(signingKeyPath);
     Instant expiry = Instant.now().plus(Duration.ofHours(lifetimeHours));
-    TokenClock.IssueClaims claims = TokenClock.readIssueClaims(clusterDirectory, signer, operator).orElseGet(() -> new TokenClock.IssueClaims(Instant.now(), offlineGeneration));
+    TokenClock.IssueClaims claims =
+        TokenClock.readIssueClaims(clusterDirectory, signer, operator)
+            .orElseGet(() -> new TokenClock.IssueClaims(Instant.now(), offlineGeneration));
     spec.commandLine()
         .getOut()
-        .println(
-            signer.signToken(
-                operator, scopes, claims.time(), expiry, claims.generation()));
+        .println(signer.signToken(operator, scopes, claims.time(), expiry, claims.generation()));
     return 0;
   }
 }

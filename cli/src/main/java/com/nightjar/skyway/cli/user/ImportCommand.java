@@ -1,19 +1,19 @@
 package com.nightjar.skyway.cli.user;
 
-import com.nightjar.skyway.importer.MissionOptions;
-import com.nightjar.skyway.importer.Airframe;
-import com.nightjar.skyway.api.PlanReader;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.nightjar.skyway.api.AirspaceGrid;
 import com.nightjar.skyway.api.AirspaceJson;
 import com.nightjar.skyway.api.AnswerJson;
+import com.nightjar.skyway.api.PlanReader;
 import com.nightjar.skyway.api.PlanWriter;
 import com.nightjar.skyway.api.TimeFormat;
 import com.nightjar.skyway.cli.UsageException;
+import com.nightjar.skyway.importer.Airframe;
 import com.nightjar.skyway.importer.AreaRole;
 import com.nightjar.skyway.importer.ImportOptions;
 import com.nightjar.skyway.importer.Importer;
 import com.nightjar.skyway.importer.Margins;
+import com.nightjar.skyway.importer.MissionOptions;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.AirspaceConfig;
 import com.nightjar.skyway.model.FlightParts;
@@ -104,13 +104,15 @@ public final class ImportCommand implements Callable<Integer> {
   @Option(
       names = "--ground-variation-m",
       paramLabel = "M",
-      description = "How far the ground under closures may lie above or below --ground-elevation-m. Default: 0 within 2 km, and otherwise any distance.")
+      description =
+          "How far the ground under closures may lie above or below --ground-elevation-m. Default: 0 within 2 km, and otherwise any distance.")
   private @Nullable Double groundVariationMeters;
 
   @Option(
       names = "--take-off-point",
       paramLabel = "POINT",
-      description = "Where a DJI or Litchi mission takes off: LATITUDE,LONGITUDE or first-waypoint.")
+      description =
+          "Where a DJI or Litchi mission takes off: LATITUDE,LONGITUDE or first-waypoint.")
   private @Nullable String takeOffPoint;
 
   @Option(
@@ -122,7 +124,8 @@ public final class ImportCommand implements Callable<Integer> {
   @Option(
       names = "--airframe",
       paramLabel = "TYPE",
-      description = "For a MAVLink mission that names none: rotorcraft, fixed_wing or vtol. Default: all are covered.")
+      description =
+          "For a MAVLink mission that names none: rotorcraft, fixed_wing or vtol. Default: all are covered.")
   private @Nullable Airframe airframe;
 
   @Option(
@@ -194,7 +197,9 @@ public final class ImportCommand implements Callable<Integer> {
                 groundElevationMeters,
                 polygonRole,
                 new Margins(horizontalMarginMeters, verticalMarginMeters, timeMarginSeconds),
-                ignoredAttributes, groundVariationMeters, new MissionOptions(takeOffPoint, finishAction, airframe)),
+                ignoredAttributes,
+                groundVariationMeters,
+                new MissionOptions(takeOffPoint, finishAction, airframe)),
             Instant.now());
     List<Plan> plans;
     try (InputStream input = InputFiles.openFile(file)) {

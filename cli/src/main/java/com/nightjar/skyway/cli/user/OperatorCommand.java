@@ -75,8 +75,7 @@ public final class OperatorCommand {
               change.submitChange(
                   client,
                   change.getOperator(),
-                  target.createFactory(settings ->
-                      settings.revokeTokens(time))));
+                  target.createFactory(settings -> settings.revokeTokens(time))));
       Thread.sleep(Duration.between(Instant.now(), localTime));
       return exitCode;
     }

@@ -1,6 +1,5 @@
 package com.nightjar.skyway.cli.user;
 
-import java.util.function.IntConsumer;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -21,6 +20,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntConsumer;
 
 /** Reads the input of {@code skyway submit}: one plan, an array of plans, or JSON Lines. */
 final class PlanFileReader {
@@ -47,7 +47,8 @@ final class PlanFileReader {
   }
 
   /** {@code importErrors} gets each count of zones that a plan's import left open. */
-  static List<Plan> readPlans(InputStream input, Airspace airspace, IntConsumer importErrors) throws IOException {
+  static List<Plan> readPlans(InputStream input, Airspace airspace, IntConsumer importErrors)
+      throws IOException {
     PlanReader reader = new PlanReader(airspace.getConfig());
     List<Plan> plans = new ArrayList<>();
     try (JsonParser parser = MAPPER.createParser(input)) {
@@ -79,7 +80,8 @@ final class PlanFileReader {
     }
   }
 
-  private static Plan readPlan(JsonParser parser, PlanReader reader, Airspace airspace, IntConsumer importErrors)
+  private static Plan readPlan(
+      JsonParser parser, PlanReader reader, Airspace airspace, IntConsumer importErrors)
       throws IOException {
     int lineNumber = parser.currentTokenLocation().getLineNr();
     try {

@@ -1,13 +1,11 @@
 package com.nightjar.skyway.cli.user;
 
 import com.nightjar.skyway.api.ConfigurationAnswer;
-import com.nightjar.skyway.model.OperatorSettings;
-import java.util.Objects;
-import java.util.Optional;
 import com.nightjar.skyway.api.RecoveryAnswer;
 import com.nightjar.skyway.client.ClientConfig;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.OperatorSettings;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
 import com.nightjar.skyway.server.security.Scope;
@@ -17,6 +15,8 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 
 /** The time of a token's issue or revocation, which must be comparable between machines. */
@@ -47,7 +47,8 @@ public final class TokenClock {
   public record IssueClaims(Instant time, long generation) {}
 
   /** Returns nothing if no node answers, since tokens are also issued offline. */
-  public static Optional<IssueClaims> readIssueClaims(Path clusterDirectory, TokenSigner signer, String operator) {
+  public static Optional<IssueClaims> readIssueClaims(
+      Path clusterDirectory, TokenSigner signer, String operator) {
     String token =
         signer.signToken(
             "token-clock", Set.of(Scope.CONFIGURATION), Instant.now().plus(PROBE_TOKEN_LIFETIME));
@@ -67,7 +68,10 @@ public final class TokenClock {
   /** A lagging node can report an earlier generation, which only makes the token invalid. */
   private static long readGeneration(SkywayClient client, String operator) {
     OperatorSettings settings =
-        client.readJson("/v1/configuration", ConfigurationAnswer.class).toConfiguration().findOperatorSettings(operator);
+        client
+            .readJson("/v1/configuration", ConfigurationAnswer.class)
+            .toConfiguration()
+            .findOperatorSettings(operator);
     return settings == null ? 0 : Objects.requireNonNullElse(settings.tokenGeneration(), 0L);
   }
 
@@ -81,7 +85,9 @@ public final class TokenClock {
         .withTimeouts(TIMEOUT, TIMEOUT.dividedBy(2));
   }
 
-public static Instant readIssueTime(Path clusterDirectory, TokenSigner signer) {
- return readIssueClaims(clusterDirectory, signer, "").map(IssueClaims::time).orElseGet(Instant::now);
-}
+  public static Instant readIssueTime(Path clusterDirectory, TokenSigner signer) {
+    return readIssueClaims(clusterDirectory, signer, "")
+        .map(IssueClaims::time)
+        .orElseGet(Instant::now);
+  }
 }

@@ -1,13 +1,12 @@
 package com.nightjar.skyway.cli.user;
 
-import com.nightjar.skyway.server.cluster.SecurityFiles;
-import com.nightjar.skyway.server.security.TokenSigner;
-import com.nightjar.skyway.server.security.Scope;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.nightjar.skyway.cli.SkywayCommand;
+import com.nightjar.skyway.server.cluster.SecurityFiles;
+import com.nightjar.skyway.server.security.Scope;
+import com.nightjar.skyway.server.security.TokenSigner;
 import com.nimbusds.jwt.SignedJWT;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -15,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -92,12 +92,14 @@ class ClientClockTest {
   @Test
   void revokesTokenThatFastClockSignedOffline() throws Exception {
     runWithClock("+0", "authority", "operator revoke-tokens acme");
-    TokenSigner signer = new TokenSigner(new SecurityFiles(directory.resolve("cluster")).getTokenSigningKey());
+    TokenSigner signer =
+        new TokenSigner(new SecurityFiles(directory.resolve("cluster")).getTokenSigningKey());
     Instant now = Instant.now();
     String earlier = signer.signToken("acme", Set.of(Scope.PLANS), now, now.plusSeconds(600), 0);
     String later = signer.signToken("acme", Set.of(Scope.PLANS), now, now.plusSeconds(600), 1);
 
-    assertThat(cluster.runWithToken(earlier, "flights").errors()).contains("its generation is 0, expected 1");
+    assertThat(cluster.runWithToken(earlier, "flights").errors())
+        .contains("its generation is 0, expected 1");
     assertThat(cluster.runWithToken(later, "flights").exitCode()).isZero();
   }
 

@@ -362,7 +362,8 @@ class ConfigurationClusterTest {
     assertRefused("authority", new TokenKeySet("keys"), "not a JWK set");
     assertRefused(
         "authority",
-        new TokenIssuers(List.of(new TokenIssuers.Issuer("a", "b", null, "ftp://127.0.0.1", null, List.of()))),
+        new TokenIssuers(
+            List.of(new TokenIssuers.Issuer("a", "b", null, "ftp://127.0.0.1", null, List.of()))),
         "not an https:// URL");
     assertThat(
             cluster

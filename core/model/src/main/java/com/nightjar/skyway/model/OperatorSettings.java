@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 public record OperatorSettings(
     String operator,
     boolean suspended,
-    @Nullable Instant tokensRevokedBefore, @Nullable Long tokenGeneration,
+    @Nullable Instant tokensRevokedBefore,
+    @Nullable Long tokenGeneration,
     @Nullable Long maxRequestRate,
     @Nullable Long maxMemoryBytes,
     @Nullable Long maxZoneUnitTriples)
@@ -26,7 +27,6 @@ public record OperatorSettings(
   private static final int IS_SUSPENDED = 1;
   private static final int HAS_TOKEN_GENERATION = 2;
 
-
   public static OperatorSettings createDefault(String operator) {
     return new OperatorSettings(operator, false, null, null, null, null, null);
   }
@@ -34,7 +34,11 @@ public record OperatorSettings(
   static OperatorSettings readFrom(BinaryReader reader) {
     String operator = reader.readString();
     int flags = reader.readInt(IS_SUSPENDED | HAS_TOKEN_GENERATION);
-    return new OperatorSettings(operator, (flags & IS_SUSPENDED) != 0, reader.readOptional(BinaryReader::readInstant), (flags & HAS_TOKEN_GENERATION) == 0 ? null : reader.readVarint(),
+    return new OperatorSettings(
+        operator,
+        (flags & IS_SUSPENDED) != 0,
+        reader.readOptional(BinaryReader::readInstant),
+        (flags & HAS_TOKEN_GENERATION) == 0 ? null : reader.readVarint(),
         reader.readOptional(BinaryReader::readVarint),
         reader.readOptional(BinaryReader::readVarint),
         reader.readOptional(BinaryReader::readVarint));
@@ -42,20 +46,39 @@ public record OperatorSettings(
 
   public OperatorSettings withAccess(boolean isSuspended, @Nullable Instant revocationTime) {
     return new OperatorSettings(
-        operator, isSuspended, revocationTime, tokenGeneration, maxRequestRate, maxMemoryBytes, maxZoneUnitTriples);
+        operator,
+        isSuspended,
+        revocationTime,
+        tokenGeneration,
+        maxRequestRate,
+        maxMemoryBytes,
+        maxZoneUnitTriples);
   }
 
   /** Revokes the tokens of all generations so far, and all that were issued before {@code time}. */
   public OperatorSettings revokeTokens(Instant time) {
-    return new OperatorSettings(operator, suspended,
-        tokensRevokedBefore != null && tokensRevokedBefore.isAfter(time) ? tokensRevokedBefore : time,
-        tokenGeneration == null ? 1 : tokenGeneration + 1, maxRequestRate, maxMemoryBytes, maxZoneUnitTriples);
+    return new OperatorSettings(
+        operator,
+        suspended,
+        tokensRevokedBefore != null && tokensRevokedBefore.isAfter(time)
+            ? tokensRevokedBefore
+            : time,
+        tokenGeneration == null ? 1 : tokenGeneration + 1,
+        maxRequestRate,
+        maxMemoryBytes,
+        maxZoneUnitTriples);
   }
 
   public OperatorSettings withQuotas(
       @Nullable Long requestRate, @Nullable Long memoryBytes, @Nullable Long zoneUnitTriples) {
     return new OperatorSettings(
-        operator, suspended, tokensRevokedBefore, tokenGeneration, requestRate, memoryBytes, zoneUnitTriples);
+        operator,
+        suspended,
+        tokensRevokedBefore,
+        tokenGeneration,
+        requestRate,
+        memoryBytes,
+        zoneUnitTriples);
   }
 
   /** Raises {@link RequestException} if the operator is suspended. */
@@ -70,7 +93,8 @@ public record OperatorSettings(
   public void writeTo(BinaryWriter writer) {
     writer
         .writeString(operator)
-        .writeVarint((suspended ? IS_SUSPENDED : 0) | (tokenGeneration == null ? 0 : HAS_TOKEN_GENERATION))
+        .writeVarint(
+            (suspended ? IS_SUSPENDED : 0) | (tokenGeneration == null ? 0 : HAS_TOKEN_GENERATION))
         .writeOptional(tokensRevokedBefore, (time, _) -> writer.writeInstant(time));
     if (tokenGeneration != null) {
       writer.writeVarint(tokenGeneration);
@@ -85,12 +109,14 @@ public record OperatorSettings(
   public void validateEdit(Airspace airspace) {
     PlanValidator.validateText("operator.operator", operator, 1, PlanValidator.MAX_LABEL_LENGTH);
     requirePositive("token_generation", tokenGeneration);
-requirePositive("max_request_rate", maxRequestRate);
+    requirePositive("max_request_rate", maxRequestRate);
     requirePositive("max_memory_bytes", maxMemoryBytes);
     requirePositive("max_zone_unit_triples", maxZoneUnitTriples);
   }
 
-  private static void requirePositive(String fieldName, @Nullable Long value) { if (value != null) { PlanValidator.requireRange(fieldName, value, 1, Long.MAX_VALUE);
+  private static void requirePositive(String fieldName, @Nullable Long value) {
+    if (value != null) {
+      PlanValidator.requireRange(fieldName, value, 1, Long.MAX_VALUE);
     }
   }
 }

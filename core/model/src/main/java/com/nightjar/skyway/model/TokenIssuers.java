@@ -17,8 +17,10 @@ public record TokenIssuers(List<Issuer> issuers) implements ConfigurationEdit {
       String audience,
       @Nullable String jwks,
       @Nullable String jwksUrl,
-      @Nullable String caCertificates, List<String> privilegedScopes) {
-    // The flags replace a boolean, so an issuer without privileged scopes keeps its released encoding.
+      @Nullable String caCertificates,
+      List<String> privilegedScopes) {
+    // The flags replace a boolean, so an issuer without privileged scopes keeps its released
+    // encoding.
     private static final int HAS_CERTIFICATES = 1;
     private static final int HAS_PRIVILEGED_SCOPES = 2;
 
@@ -32,9 +34,15 @@ public record TokenIssuers(List<Issuer> issuers) implements ConfigurationEdit {
       String jwks = reader.readOptional(BinaryReader::readString);
       String jwksUrl = reader.readOptional(BinaryReader::readString);
       int flags = reader.readInt(HAS_CERTIFICATES | HAS_PRIVILEGED_SCOPES);
-      return new Issuer(issuer, audience, jwks, jwksUrl,
+      return new Issuer(
+          issuer,
+          audience,
+          jwks,
+          jwksUrl,
           (flags & HAS_CERTIFICATES) == 0 ? null : reader.readString(),
-          (flags & HAS_PRIVILEGED_SCOPES) == 0 ? List.of() : reader.readList(BinaryReader::readString));
+          (flags & HAS_PRIVILEGED_SCOPES) == 0
+              ? List.of()
+              : reader.readList(BinaryReader::readString));
     }
 
     private void writeTo(BinaryWriter writer) {
@@ -43,7 +51,9 @@ public record TokenIssuers(List<Issuer> issuers) implements ConfigurationEdit {
           .writeString(audience)
           .writeOptional(jwks, (text, _) -> writer.writeString(text))
           .writeOptional(jwksUrl, (text, _) -> writer.writeString(text))
-          .writeVarint((caCertificates == null ? 0 : HAS_CERTIFICATES) | (privilegedScopes.isEmpty() ? 0 : HAS_PRIVILEGED_SCOPES));
+          .writeVarint(
+              (caCertificates == null ? 0 : HAS_CERTIFICATES)
+                  | (privilegedScopes.isEmpty() ? 0 : HAS_PRIVILEGED_SCOPES));
       if (caCertificates != null) {
         writer.writeString(caCertificates);
       }

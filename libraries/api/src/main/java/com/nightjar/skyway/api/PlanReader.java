@@ -1,6 +1,5 @@
 package com.nightjar.skyway.api;
 
-import java.util.function.IntConsumer;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.AirspaceConfig;
 import com.nightjar.skyway.model.Amendment;
@@ -22,6 +21,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntConsumer;
 
 /**
  * Reads plans from JSON. It checks form and ranges; {@link PlanValidator} checks the rest. It is
@@ -41,7 +41,9 @@ public final class PlanReader {
           "replaces",
           "constraints",
           "emergency",
-          "airspace", IMPORT_ERRORS_FIELD, "exit",
+          "airspace",
+          IMPORT_ERRORS_FIELD,
+          "exit",
           "contingency_for",
           "unless_started",
           "unless_started_except",
@@ -161,7 +163,7 @@ public final class PlanReader {
         case "change" -> change = ChangeJson.readChange(input);
         case "amendment" -> amendment = readAmendment(input);
         case IMPORT_ERRORS_FIELD -> importErrors.accept(input.readInt(0, Integer.MAX_VALUE));
-case "airspace" -> grid.requireEqualGrid(grid.readOverrides(input));
+        case "airspace" -> grid.requireEqualGrid(grid.readOverrides(input));
         default -> throw fields.createUnhandled();
       }
     }

@@ -60,12 +60,12 @@ final class FeatureReader {
       return readArchive(content, context);
     }
     if (prefix.startsWith("QGC")) {
- requireOnlyOptions(context, AIRFRAME);
+      requireOnlyOptions(context, AIRFRAME);
       return List.of(WaypointFileReader.readMission(TableRow.parseRows(content, '\t'), context));
     }
     Matcher separator = CSV_SEPARATOR.matcher(prefix);
     if (separator.find()) {
- requireOnlyOptions(context, TAKE_OFF_POINT, FINISH_ACTION);
+      requireOnlyOptions(context, TAKE_OFF_POINT, FINISH_ACTION);
       return List.of(
           new LitchiReader(context, TableRow.parseRows(content, separator.group(1).charAt(0)))
               .readMission());
@@ -154,8 +154,7 @@ final class FeatureReader {
     requireOnlyOptions(context);
     return switch (root.getName()) {
       case "gpx" -> new GpxReader(context).readFeatures(root);
-      case "kml" ->
-          new KmlReader(context).readFeatures(root);
+      case "kml" -> new KmlReader(context).readFeatures(root);
       default ->
           throw RequestException.createInvalid(
               "the XML root element is <%.80s>, expected <kml> or <gpx>", root.getName());
@@ -180,7 +179,9 @@ final class FeatureReader {
     }
     requireOnlyOptions(context);
     List<Feature> features = readJsonGeometries(root, context);
-    if (context.isFootprintOnly() || features.isEmpty() || features.stream().anyMatch(Feature::isClosure)) {
+    if (context.isFootprintOnly()
+        || features.isEmpty()
+        || features.stream().anyMatch(Feature::isClosure)) {
       PageCheck.rejectMissingPages(root, context);
     }
     return features;
@@ -202,7 +203,8 @@ final class FeatureReader {
     statedNames.removeAll(List.of(supportedNames));
     if (!statedNames.isEmpty()) {
       throw RequestException.createInvalid(
-          "%s does not apply to this file's format; remove it, and state the whole path in the file", statedNames.getFirst());
+          "%s does not apply to this file's format; remove it, and state the whole path in the file",
+          statedNames.getFirst());
     }
   }
 

@@ -1,6 +1,5 @@
 package com.nightjar.skyway.importer;
 
-import java.util.stream.Stream;
 import com.nightjar.skyway.model.RequestException;
 import java.text.Normalizer;
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Checks the attributes that a format leaves to each publisher, such as GeoJSON properties. No
@@ -77,7 +77,8 @@ final class FreeFormAttributes {
 
   /** Words for the numbers that describe a label. */
   private static final Pattern LABEL_NUMBER_WORDS =
-      Pattern.compile("[gou]?id|fid|objectid|no|nr|number|code|index|x|y|z|ele|lat|latitude|lon|lng|longitude|visibility|scale|opacity|zoom|order|tessellate|extrude");
+      Pattern.compile(
+          "[gou]?id|fid|objectid|no|nr|number|code|index|x|y|z|ele|lat|latitude|lon|lng|longitude|visibility|scale|opacity|zoom|order|tessellate|extrude");
 
   private static final Pattern POSITIVE_DISTANCE =
       Pattern.compile("(?i)\\s*+[0.,]*+[1-9][\\d.,]*+\\s*+(m|km|nm|ft|mi)?\\s*+");
@@ -152,14 +153,18 @@ final class FreeFormAttributes {
     }
   }
 
-  /** Refuses a point's positive number under any {@code name}, as no list has each word for a radius. */
+  /**
+   * Refuses a point's positive number under any {@code name}, as no list has each word for a
+   * radius.
+   */
   static void checkPointValue(String path, String name, String value, ImportContext context) {
     List<String> words = listSignificantWords(name);
     if (POSITIVE_DISTANCE.matcher(value).matches()
         && !isIgnored(name, context)
         && !containsWord(words, LABEL_NUMBER_WORDS)
         && EXEMPTIONS.stream().noneMatch(exemption -> containsWord(words, exemption.qualifiers()))
-        && Stream.of(Quantity.HEIGHT, Quantity.TIME).noneMatch(quantity -> containsWord(words, quantity.routeWords))) {
+        && Stream.of(Quantity.HEIGHT, Quantity.TIME)
+            .noneMatch(quantity -> containsWord(words, quantity.routeWords))) {
       throw createRefusal(path, name, Quantity.SIZE);
     }
   }

@@ -193,7 +193,9 @@ final class GeoJsonReader {
                 .toList();
         FreeFormAttributes.checkPointNames(attributes.path(), names, context);
         if (hasClosures) {
-          names.forEach(name -> FreeFormAttributes.checkPointValue(attributes.path(), name, attributes.getField(name).readName(""), context));
+          names.forEach(name ->
+              FreeFormAttributes.checkPointValue(
+                  attributes.path(), name, attributes.getField(name).readName(""), context));
         }
       }
     } else {

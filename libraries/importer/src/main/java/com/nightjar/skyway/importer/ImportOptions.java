@@ -21,7 +21,10 @@ public record ImportOptions(
     @Nullable Double speedMetersPerSecond,
     @Nullable Double groundElevationMeters,
     @Nullable AreaRole polygonRole,
-    Margins margins, Set<String> ignoredAttributes, @Nullable Double groundVariationMeters, MissionOptions mission) {
+    Margins margins,
+    Set<String> ignoredAttributes,
+    @Nullable Double groundVariationMeters,
+    MissionOptions mission) {
   /** Raises {@link RequestException} for a value out of range. */
   public ImportOptions {
     if (start != null && end != null && !end.isAfter(start)) {
@@ -31,12 +34,30 @@ public record ImportOptions(
     requireRange("--altitude-m", altitudeMeters, 0, 100_000);
     requireRange("--speed-mps", speedMetersPerSecond, SpeedRange.MIN_SPEED, SpeedRange.MAX_SPEED);
     requireRange("--ground-elevation-m", groundElevationMeters, -1000, 10_000);
- requireRange("--ground-variation-m", groundVariationMeters, 0, 10_000);
+    requireRange("--ground-variation-m", groundVariationMeters, 0, 10_000);
   }
 
   /** Creates options for a flight that is no mission. */
- public ImportOptions(@Nullable Instant start, @Nullable Instant end, @Nullable Double altitudeMeters, @Nullable Double speedMetersPerSecond, @Nullable Double groundElevationMeters, @Nullable AreaRole polygonRole, Margins margins, Set<String> ignoredAttributes) {
-    this(start, end, altitudeMeters, speedMetersPerSecond, groundElevationMeters, polygonRole, margins, ignoredAttributes, null, MissionOptions.NONE);
+  public ImportOptions(
+      @Nullable Instant start,
+      @Nullable Instant end,
+      @Nullable Double altitudeMeters,
+      @Nullable Double speedMetersPerSecond,
+      @Nullable Double groundElevationMeters,
+      @Nullable AreaRole polygonRole,
+      Margins margins,
+      Set<String> ignoredAttributes) {
+    this(
+        start,
+        end,
+        altitudeMeters,
+        speedMetersPerSecond,
+        groundElevationMeters,
+        polygonRole,
+        margins,
+        ignoredAttributes,
+        null,
+        MissionOptions.NONE);
   }
 
   /** Creates options that ignore no attribute. */

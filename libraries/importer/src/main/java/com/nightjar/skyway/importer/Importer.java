@@ -49,7 +49,7 @@ public final class Importer {
       throws IOException {
     List<Feature> features = FeatureReader.readFeatures(input, context);
     layers.limitGroundToOneSite(features);
-List<Plan> plans = new ArrayList<>();
+    List<Plan> plans = new ArrayList<>();
     PlanLabels labels = new PlanLabels(context, reference);
     // A line that is no valid flight may be meant as a zone, and must not keep the others open.
     boolean mayLinesBeZones =
@@ -86,7 +86,9 @@ List<Plan> plans = new ArrayList<>();
     return plans;
   }
 
-  /** Returns the count of zones, volumes and pages that the import left out, and which stay open. */
+  /**
+   * Returns the count of zones, volumes and pages that the import left out, and which stay open.
+   */
   public int countZoneErrors() {
     return context.zoneErrors().size();
   }

@@ -1,11 +1,11 @@
 package com.nightjar.skyway.importer;
 
-import java.util.Map;
 import com.uber.h3core.util.LatLng;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -144,7 +144,10 @@ final class KmlReader {
       for (Attributes data : listAttributes(placemark)) {
         FreeFormAttributes.checkPointNames(data.path(), data.listNames(), context);
         if (hasClosures()) {
-          data.entries().forEach(entry -> FreeFormAttributes.checkPointValue(data.path(), entry.getKey(), entry.getValue(), context));
+          data.entries()
+              .forEach(entry ->
+                  FreeFormAttributes.checkPointValue(
+                      data.path(), entry.getKey(), entry.getValue(), context));
         }
       }
     }
@@ -216,9 +219,11 @@ final class KmlReader {
                 data.streamDescendants()
                     .filter(entry -> entry.getText().isPresent())
                     .map(entry ->
-                        Map.entry(DATA_ELEMENTS.containsName(entry.getName())
-                            ? entry.getAttribute("name").text()
-                            : entry.getName(), entry.getText().text()))
+                        Map.entry(
+                            DATA_ELEMENTS.containsName(entry.getName())
+                                ? entry.getAttribute("name").text()
+                                : entry.getName(),
+                            entry.getText().text()))
                     .filter(entry -> !entry.getKey().isEmpty())
                     .toList()))
         .toList();

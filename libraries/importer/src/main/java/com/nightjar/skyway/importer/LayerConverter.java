@@ -1,11 +1,11 @@
 package com.nightjar.skyway.importer;
 
-import com.uber.h3core.util.LatLng;
-import org.locationtech.jts.geom.Envelope;
-import java.util.List;
 import com.nightjar.skyway.model.AirspaceConfig;
 import com.nightjar.skyway.model.RequestException;
+import com.uber.h3core.util.LatLng;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.locationtech.jts.geom.Envelope;
 
 /** Converts heights to layers. Layer n spans n to n + 1 layer heights above the ground. */
 final class LayerConverter {
@@ -22,10 +22,10 @@ final class LayerConverter {
   private final AirspaceConfig config;
   private Height.@Nullable Reference groundReference;
 
-/** How far the ground under a closure may lie from the stated elevation. */
-private double groundVariationMeters;
+  /** How far the ground under a closure may lie from the stated elevation. */
+  private double groundVariationMeters;
 
-LayerConverter(ImportContext context) {
+  LayerConverter(ImportContext context) {
     this.context = context;
     config = context.airspace().getConfig();
   }
@@ -41,11 +41,16 @@ LayerConverter(ImportContext context) {
       if (feature instanceof Feature.Area area && area.isClosure()) {
         area.volumes().stream()
             .filter(volume -> isAbsolute(volume.lower()) || isAbsolute(volume.upper()))
-            .forEach(volume -> centers.expandToInclude(volume.shape().geometry().getEnvelopeInternal().centre()));
+            .forEach(volume ->
+                centers.expandToInclude(volume.shape().geometry().getEnvelopeInternal().centre()));
       }
     }
-    if (!centers.isNull() && context.options().groundElevationMeters() != null
-        && Shape.measureMeters(new LatLng(centers.getMinY(), centers.getMinX()), new LatLng(centers.getMaxY(), centers.getMaxX())) > MAX_SITE_METERS) {
+    if (!centers.isNull()
+        && context.options().groundElevationMeters() != null
+        && Shape.measureMeters(
+                new LatLng(centers.getMinY(), centers.getMinX()),
+                new LatLng(centers.getMaxY(), centers.getMaxX()))
+            > MAX_SITE_METERS) {
       groundVariationMeters = MAX_TERRAIN_METERS;
       context.addWarning(
           "the zones are too far apart for one ground elevation, so those with heights above sea level or the ellipsoid close all layers; --ground-variation-m closes less");
@@ -202,7 +207,7 @@ LayerConverter(ImportContext context) {
     }
   }
 
-private static boolean isAbsolute(@Nullable Height height) {
- return height != null && height.reference() != Height.Reference.GROUND;
-}
+  private static boolean isAbsolute(@Nullable Height height) {
+    return height != null && height.reference() != Height.Reference.GROUND;
+  }
 }

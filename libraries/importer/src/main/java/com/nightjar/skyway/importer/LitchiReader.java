@@ -1,7 +1,7 @@
 package com.nightjar.skyway.importer;
 
-import com.uber.h3core.util.LatLng;
 import com.nightjar.skyway.model.RequestException;
+import com.uber.h3core.util.LatLng;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -85,14 +85,22 @@ final class LitchiReader {
     LatLng home = context.options().mission().findTakeOffPoint(first.location());
     if (home == null) {
       throw RequestException.createInvalid(
-          "a Litchi CSV does not state where the aircraft takes off and returns to; %s", MissionOptions.TAKE_OFF_HINT);
+          "a Litchi CSV does not state where the aircraft takes off and returns to; %s",
+          MissionOptions.TAKE_OFF_HINT);
     }
     if (!home.equals(first.location())) {
       SpeedRange speed =
           WpmlReader.TRANSIT_SPEED
               .includeRange(SpeedRange.findOption(context.options()))
               .includeRange(getField(rows.getFirst(), "speed(m/s)").readOptionalSpeed());
-      waypoints.set(0, new Waypoint(first.location(), first.height(), first.radiusMeters(), new Waypoint.Leg(speed), first.hold()));
+      waypoints.set(
+          0,
+          new Waypoint(
+              first.location(),
+              first.height(),
+              first.radiusMeters(),
+              new Waypoint.Leg(speed),
+              first.hold()));
       waypoints.addFirst(new Waypoint(home, Height.GROUND_LEVEL));
     }
     return home;
@@ -109,7 +117,11 @@ final class LitchiReader {
     if (action == null) {
       waypoints.add(new Waypoint(last.location(), Height.GROUND_LEVEL, new Waypoint.Leg(speed)));
     }
-    waypoints.add(new Waypoint(home, null, new Waypoint.Leg(speed, null, Waypoint.HeightTolerance.NONE, Waypoint.LegType.RETURN)));
+    waypoints.add(
+        new Waypoint(
+            home,
+            null,
+            new Waypoint.Leg(speed, null, Waypoint.HeightTolerance.NONE, Waypoint.LegType.RETURN)));
   }
 
   private void validateHeader() {

@@ -105,7 +105,8 @@ final class MavlinkInterpreter {
 
   private static boolean requiresWings(JsonField item) {
     return item.getField("complexItemType").readName("").endsWith("LandingPattern")
-        || Set.of(VTOL_TAKEOFF, VTOL_LAND, VTOL_TRANSITION).contains((int) item.getField("command").readNumber(0));
+        || Set.of(VTOL_TAKEOFF, VTOL_LAND, VTOL_TRANSITION)
+            .contains((int) item.getField("command").readNumber(0));
   }
 
   /**
@@ -166,8 +167,7 @@ final class MavlinkInterpreter {
         path.markHeightReached();
       }
       case LAND, VTOL_LAND -> {
-        if (command == VTOL_LAND
-            && firmware != Firmware.PX4 && airframe.hasWings()) {
+        if (command == VTOL_LAND && firmware != Firmware.PX4 && airframe.hasWings()) {
           addSpiralApproach(item, terrainHeight);
         }
         if (hasLocation(parameters)) {
@@ -192,7 +192,10 @@ final class MavlinkInterpreter {
     path.setOffsetRadius(0);
   }
 
-  /** ArduPlane circles to the item's altitude, and then until it can turn into the wind. Its parameter Q_OPTIONS can select that approach, so the item cannot rule it out. */
+  /**
+   * ArduPlane circles to the item's altitude, and then until it can turn into the wind. Its
+   * parameter Q_OPTIONS can select that approach, so the item cannot rule it out.
+   */
   private void addSpiralApproach(JsonField item, @Nullable Height terrainHeight) {
     JsonField parameters = item.getField("params");
     path.addLoiter(
@@ -317,8 +320,7 @@ final class MavlinkInterpreter {
   /** ArduPlane takes a ground speed as a minimum, and keeps its airspeed. */
   private void changeGroundSpeed(@Nullable SpeedRange speed) {
     replaceSpeed(speed);
-    if (firmware != Firmware.PX4
-        && airframe.hasWings()) {
+    if (firmware != Firmware.PX4 && airframe.hasWings()) {
       path.includeSpeed(airspeed);
       minimumGroundSpeed = speed == null ? 0 : speed.maximum();
     }

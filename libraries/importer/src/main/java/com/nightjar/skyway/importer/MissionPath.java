@@ -161,14 +161,20 @@ final class MissionPath {
     LatLng home = waypoints.getFirst().location();
     resetTerrain();
     boolean hasWings = airframe.hasWings();
-    Waypoint.Leg leg = createLeg(Waypoint.LegType.RETURN, hasWings ? Waypoint.HeightTolerance.TO_GROUND : Waypoint.HeightTolerance.NONE);
+    Waypoint.Leg leg =
+        createLeg(
+            Waypoint.LegType.RETURN,
+            hasWings ? Waypoint.HeightTolerance.TO_GROUND : Waypoint.HeightTolerance.NONE);
     boolean isCircling = hasWings && context.options().end() == null;
-    waypoints.add(new Waypoint(home, null, radiusMeters, leg, isCircling ? RETURN_CIRCLING : Waypoint.Hold.NONE));
+    waypoints.add(
+        new Waypoint(
+            home, null, radiusMeters, leg, isCircling ? RETURN_CIRCLING : Waypoint.Hold.NONE));
     addLanding(home, radiusMeters);
     flownWaypointCount = Math.min(flownWaypointCount, waypoints.size());
     if (isCircling) {
       context.addWarning(
-          "a fixed wing circles at home after its return; %.0f s are held for that, so pass --end for a later landing".formatted(RETURN_CIRCLING.seconds()));
+          "a fixed wing circles at home after its return; %.0f s are held for that, so pass --end for a later landing"
+              .formatted(RETURN_CIRCLING.seconds()));
     }
   }
 

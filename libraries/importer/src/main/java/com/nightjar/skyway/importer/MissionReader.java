@@ -214,16 +214,17 @@ final class MissionReader {
   }
 
   /** Reads a MAV_TYPE value. */
-  private static Airframe readAirframe(
-      JsonField mission, ImportContext context) {
+  private static Airframe readAirframe(JsonField mission, ImportContext context) {
     JsonField type = mission.getField("vehicleType");
-    Airframe airframe = switch ((int) type.readNumber(0)) {
-      case 0 -> MavlinkInterpreter.inferAirframe(mission.getField("items").listElements(), context);
-      case 1 -> Airframe.FIXED_WING;
-      case 2, 3, 4, 13, 14, 15, 29, 35, 43 -> Airframe.ROTORCRAFT;
-      case 19, 20, 21, 22, 23, 24, 25 -> Airframe.VTOL;
-      default -> throw type.createError("the MAV_TYPE of a rotorcraft, a fixed wing or a VTOL");
-    };
+    Airframe airframe =
+        switch ((int) type.readNumber(0)) {
+          case 0 ->
+              MavlinkInterpreter.inferAirframe(mission.getField("items").listElements(), context);
+          case 1 -> Airframe.FIXED_WING;
+          case 2, 3, 4, 13, 14, 15, 29, 35, 43 -> Airframe.ROTORCRAFT;
+          case 19, 20, 21, 22, 23, 24, 25 -> Airframe.VTOL;
+          default -> throw type.createError("the MAV_TYPE of a rotorcraft, a fixed wing or a VTOL");
+        };
     Airframe statedAirframe = context.options().mission().airframe();
     if (statedAirframe != null && statedAirframe != airframe) {
       throw type.createError("the MAV_TYPE of --airframe " + statedAirframe);

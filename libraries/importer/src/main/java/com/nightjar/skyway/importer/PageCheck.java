@@ -21,7 +21,14 @@ final class PageCheck {
           "nextcursor");
 
   private static final Set<String> TOTAL_NAMES =
-      Set.of("numbermatched", "numberreturned", "totalfeatures", "total", "totalcount", "totalelements", "totalitems");
+      Set.of(
+          "numbermatched",
+          "numberreturned",
+          "totalfeatures",
+          "total",
+          "totalcount",
+          "totalelements",
+          "totalitems");
 
   private static final List<String> ITEM_FIELDS = List.of("geometry", "volumes", "extents");
 
@@ -36,7 +43,9 @@ final class PageCheck {
   /** Reports each attribute outside the zones of {@code root} that announces further zones. */
   static void rejectMissingPages(JsonField root, ImportContext context) {
     int itemCount =
-        Math.max(root.findObjectsWithField(ITEM_FIELDS).size(), GeoJsonFeature.listFeatures(root).size());
+        Math.max(
+            root.findObjectsWithField(ITEM_FIELDS).size(),
+            GeoJsonFeature.listFeatures(root).size());
     new PageCheck(context, itemCount).checkEnvelope(root);
   }
 

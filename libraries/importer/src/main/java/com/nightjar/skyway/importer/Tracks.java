@@ -107,7 +107,8 @@ final class Tracks {
       // Without --start, times of creation lie in the past, and the cluster refuses the plan.
       if (context.options().start() != null && context.options().end() == null) {
         throw RequestException.createInvalid(
-            "the timestamps of \"%.128s\" give %.1f m/s, but may be those of its creation; pass --speed-mps or --end", name, meters / seconds);
+            "the timestamps of \"%.128s\" give %.1f m/s, but may be those of its creation; pass --speed-mps or --end",
+            name, meters / seconds);
       }
       context.addWarning(
           "the timestamps of \"%.128s\" are taken as flight times, at %.1f m/s; pass --speed-mps if they are not"

@@ -45,8 +45,7 @@ final class WaypointFileReader {
             .mapToObj(index -> convertRow(rows.get(index), index - 1))
             .toList();
     JsonField home = items.getFirst().getField("params");
-    Airframe airframe =
-        MavlinkInterpreter.inferAirframe(items, context);
+    Airframe airframe = MavlinkInterpreter.inferAirframe(items, context);
     MissionPath path =
         new MissionPath(
             context,

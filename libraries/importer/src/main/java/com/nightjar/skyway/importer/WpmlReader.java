@@ -160,13 +160,15 @@ final class WpmlReader {
   }
 
   private LatLng readHome(TextField point) {
-    LatLng statedPoint = context.options().mission().findTakeOffPoint(waypoints.getFirst().location());
+    LatLng statedPoint =
+        context.options().mission().findTakeOffPoint(waypoints.getFirst().location());
     if (statedPoint != null) {
       return statedPoint;
     }
     if (!point.isPresent()) {
       throw RequestException.createInvalid(
-          "the file has no takeOffRefPoint, so its first leg and its return are unknown; %s", MissionOptions.TAKE_OFF_HINT);
+          "the file has no takeOffRefPoint, so its first leg and its return are unknown; %s",
+          MissionOptions.TAKE_OFF_HINT);
     }
     double[] tuple = point.readTuple(",");
     return Shape.createLocation(point.path(), tuple[0], tuple[1]);

@@ -170,7 +170,7 @@ class FlightImportTest {
 
   @Test
   void coversAMissionsHoldAndItsReturnLeg() throws IOException {
-fixture.airframe = Airframe.ROTORCRAFT;
+    fixture.airframe = Airframe.ROTORCRAFT;
     fixture.start = NOW;
     Set<ImportFixture.Triple> triples = expandTriples(fixture.importText(MISSION.formatted(20)));
     assertThat(listLayers(triples, 47.4, 8.52)).containsExactly(1);

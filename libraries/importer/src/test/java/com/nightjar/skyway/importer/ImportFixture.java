@@ -36,11 +36,11 @@ final class ImportFixture {
   Margins margins = new Margins(0, 0, 0);
   Set<String> ignoredAttributes = Set.of();
   Double groundVariationMeters;
- String takeOffPoint;
- MissionOptions.FinishAction finishAction;
- Airframe airframe;
- List<String> warnings;
- int zoneErrorCount;
+  String takeOffPoint;
+  MissionOptions.FinishAction finishAction;
+  Airframe airframe;
+  List<String> warnings;
+  int zoneErrorCount;
 
   List<Plan> importText(String text) throws IOException {
     return importBytes(text.getBytes(StandardCharsets.UTF_8));
@@ -58,12 +58,14 @@ final class ImportFixture {
                 groundMeters,
                 polygonRole,
                 margins,
-                ignoredAttributes, groundVariationMeters, new MissionOptions(takeOffPoint, finishAction, airframe)),
+                ignoredAttributes,
+                groundVariationMeters,
+                new MissionOptions(takeOffPoint, finishAction, airframe)),
             NOW);
     warnings = List.of();
     List<Plan> plans = importer.importPlans(new ByteArrayInputStream(content), "acme", reference);
     warnings = importer.listWarnings();
-zoneErrorCount = importer.countZoneErrors();
+    zoneErrorCount = importer.countZoneErrors();
     return plans;
   }
 

@@ -140,7 +140,7 @@ class MissionCoverTest {
             listMissionsWithStops().getFirst(),
             RouteFormatTest.LITCHI.replace(",10\n", ",30\n"))) {
       setTakeOffPoint(mission);
-assertThatThrownBy(() -> fixture.importText(mission)).hasMessageContaining("takes at least");
+      assertThatThrownBy(() -> fixture.importText(mission)).hasMessageContaining("takes at least");
     }
   }
 
@@ -213,8 +213,6 @@ assertThatThrownBy(() -> fixture.importText(mission)).hasMessageContaining("take
     assertThat(triples.stream().map(ImportFixture.Triple::cell))
         .containsAll(Importer.coverCircle(47.4, 8.54, 320, AIRSPACE).stream().boxed().toList());
   }
-
-
 
   @Test
   void coversAFixedWingWithoutAPitchAtASpeedThatNoCopterFlies() throws IOException {
@@ -305,8 +303,9 @@ assertThatThrownBy(() -> fixture.importText(mission)).hasMessageContaining("take
         .collect(Collectors.joining(separator));
   }
 
-/** Only a MAVLink mission states its own take-off point. */
-private void setTakeOffPoint(String mission) {
- fixture.takeOffPoint = mission.startsWith("{") || mission.startsWith("QGC") ? null : "first-waypoint";
-}
+  /** Only a MAVLink mission states its own take-off point. */
+  private void setTakeOffPoint(String mission) {
+    fixture.takeOffPoint =
+        mission.startsWith("{") || mission.startsWith("QGC") ? null : "first-waypoint";
+  }
 }

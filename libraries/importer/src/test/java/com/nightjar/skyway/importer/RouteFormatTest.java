@@ -183,14 +183,14 @@ class RouteFormatTest {
   void refusesUnknownContentByName() {
     assertRefusal("gx:shift", KML.replace("altitudeOffset", "shift"));
     assertRefusal("NetworkLink", KML.replace("<Placemark>", "<NetworkLink/><Placemark>"));
-    
+
     assertRefusal("orbit", WPML.replace(">hover<", ">orbit<"));
     assertRefusal("w:repeatCount", WPML.replace("waypointSpeed", "repeatCount"));
     assertRefusal("speed(mph)", LITCHI.replace("m/s", "mph"));
     assertRefusal("actiontype1 of row 2", LITCHI.replace("-1", "9"));
     assertRefusal("hover", GPX.replace("<ele>", "<extensions><hover>60</hover></extensions><ele>"));
-fixture.takeOffPoint = "first-waypoint";
-assertRefusal("finishAction", WPML.replace("autoLand", "noAction"));
+    fixture.takeOffPoint = "first-waypoint";
+    assertRefusal("finishAction", WPML.replace("autoLand", "noAction"));
   }
 
   @Test

@@ -54,7 +54,8 @@ class UnstatedSettingsTest {
     fixture.takeOffPoint = "47.38, 8.5";
     assertThat(listLayers(fixture.importTriples(mission), 47.39, 8.5)).contains(0, 1, 2);
     fixture.takeOffPoint = "47,38;8,5";
-    assertThatThrownBy(() -> fixture.importText(mission)).hasMessageContaining("LATITUDE,LONGITUDE");
+    assertThatThrownBy(() -> fixture.importText(mission))
+        .hasMessageContaining("LATITUDE,LONGITUDE");
   }
 
   @Test
@@ -103,7 +104,8 @@ class UnstatedSettingsTest {
   void refusesMovedGpxRouteWhoseTimesMayBeThoseOfItsCreation() {
     fixture.altitudeMeters = 45.0;
     String route = RouteFormatTest.GPX.replaceAll("</?trkseg>", "").replace("trk", "rte");
-    assertThatThrownBy(() -> fixture.importText(route)).hasMessageContaining("--speed-mps or --end");
+    assertThatThrownBy(() -> fixture.importText(route))
+        .hasMessageContaining("--speed-mps or --end");
   }
 
   @ParameterizedTest
@@ -147,7 +149,8 @@ class UnstatedSettingsTest {
                 ZONE.formatted("airway", 5000, 6000, 9.0));
     assertThat(listConstraints(fixture.importText(zones)))
         .hasSize(3)
-        .allMatch(freeze -> ((Constraint.Freeze) freeze).layerMask() == Constraint.Freeze.ALL_LAYERS);
+        .allMatch(
+            freeze -> ((Constraint.Freeze) freeze).layerMask() == Constraint.Freeze.ALL_LAYERS);
     fixture.groundVariationMeters = 700.0;
     assertThat(listClosedCells(fixture.importText(zones)))
         .contains(findCell(47.4, 8.5), findCell(47.4, 8.8))
@@ -160,9 +163,11 @@ class UnstatedSettingsTest {
         """
         {"type": "Feature", "properties": {"%s": 5000}, "geometry": {"type": "Point", "coordinates": [8.505, 47.405]}}
         """;
-    fixture.importText(createCollection("\"name\": \"a\"", POLYGON + "," + point.formatted("sugar")));
+    fixture.importText(
+        createCollection("\"name\": \"a\"", POLYGON + "," + point.formatted("sugar")));
     assertThat(fixture.zoneErrorCount).isEqualTo(1);
-    fixture.importText(createCollection("\"name\": \"a\"", POLYGON + "," + point.formatted("zone_id")));
+    fixture.importText(
+        createCollection("\"name\": \"a\"", POLYGON + "," + point.formatted("zone_id")));
     assertThat(fixture.zoneErrorCount).isZero();
   }
 

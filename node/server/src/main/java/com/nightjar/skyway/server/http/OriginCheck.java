@@ -1,24 +1,21 @@
 package com.nightjar.skyway.server.http;
 
-import java.net.InetAddress;
-import io.netty.util.NetUtil;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.RequestException;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.util.AsciiString;
+import io.netty.util.NetUtil;
+import java.net.InetAddress;
 import java.util.List;
 
 /** An insecure cluster has no token to keep the pages of other sites from filing plans. */
 final class OriginCheck {
   private static final AsciiString FETCH_SITE_HEADER = AsciiString.cached("sec-fetch-site");
- private static final AsciiString AUTHORITY_HEADER = AsciiString.cached(":authority");
+  private static final AsciiString AUTHORITY_HEADER = AsciiString.cached(":authority");
 
   /** A page cannot set any of them without a preflight request, which the API never allows. */
   private static final List<AsciiString> HOST_HEADERS =
-      List.of(
-          HttpHeaderNames.HOST,
-          AUTHORITY_HEADER,
-          AsciiString.cached("x-forwarded-host"));
+      List.of(HttpHeaderNames.HOST, AUTHORITY_HEADER, AsciiString.cached("x-forwarded-host"));
 
   private OriginCheck() {}
 
@@ -57,10 +54,14 @@ final class OriginCheck {
     }
     int portIndex = authority.indexOf(':', authority.indexOf(']') + 1);
     String host = portIndex < 0 ? authority : authority.substring(0, portIndex);
-    if (host.contains(".") && !NetUtil.isValidIpV4Address(host) && !NetUtil.isValidIpV6Address(host) && !host.endsWith(".localhost")) {
+    if (host.contains(".")
+        && !NetUtil.isValidIpV4Address(host)
+        && !NetUtil.isValidIpV6Address(host)
+        && !host.endsWith(".localhost")) {
       throw new RequestException(
           ErrorCode.FORBIDDEN,
-          "Host is \"%.128s\", expected localhost or an IP address at an insecure node on loopback; a proxy must add Via".formatted(authority));
+          "Host is \"%.128s\", expected localhost or an IP address at an insecure node on loopback; a proxy must add Via"
+              .formatted(authority));
     }
   }
 

@@ -39,7 +39,7 @@ final class Router {
   private final Endpoints endpoints;
   private final ConnectionLimit connectionLimit;
   private final RequestLog requestLog;
- private final boolean requiresLocalHost;
+  private final boolean requiresLocalHost;
   private final ConsoleFiles consoleFiles = new ConsoleFiles();
   private final AtomicReferenceArray<@Nullable Counter> counterByStatus =
       new AtomicReferenceArray<>(600);
@@ -58,7 +58,8 @@ final class Router {
     this.services = services;
     this.registry = registry;
     this.endpoints = new Endpoints(services, registry);
- requiresLocalHost = !requiresTokens() && OriginCheck.isLoopbackHost(services.config().listenHost());
+    requiresLocalHost =
+        !requiresTokens() && OriginCheck.isLoopbackHost(services.config().listenHost());
   }
 
   OpenRequests getOpenRequests() {

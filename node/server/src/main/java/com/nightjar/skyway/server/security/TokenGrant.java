@@ -15,7 +15,7 @@ final class TokenGrant {
   private final String token;
   private final String operator;
   private final Instant issueTime;
- private final long generation;
+  private final long generation;
   private final ApiSecurity security;
   private final Supplier<Configuration> getConfiguration;
   private final Executor verificationExecutor;
@@ -33,7 +33,7 @@ final class TokenGrant {
     this.token = token;
     operator = Objects.requireNonNull(caller.operator());
     issueTime = caller.issueTime();
- generation = TokenVerifier.readGeneration(token);
+    generation = TokenVerifier.readGeneration(token);
     this.verifier = verifier;
     this.security = security;
     this.getConfiguration = getConfiguration;
@@ -53,7 +53,10 @@ final class TokenGrant {
                 .formatted(revocationTime));
       }
       if (settings.tokenGeneration() instanceof Long expected && generation < expected) {
-        throw new RequestException(ErrorCode.UNAUTHENTICATED, "the token is revoked: its generation is %d, expected %d".formatted(generation, expected));
+        throw new RequestException(
+            ErrorCode.UNAUTHENTICATED,
+            "the token is revoked: its generation is %d, expected %d"
+                .formatted(generation, expected));
       }
     }
     TokenVerifier latestVerifier = security.getVerifier(configuration);

@@ -48,7 +48,8 @@ public final class TokenSigner {
     return signToken(operator, scopes, issueTime, expiry, /* generation= */ 0);
   }
 
-  public String signToken(String operator, Set<Scope> scopes, Instant issueTime, Instant expiry, long generation) {
+  public String signToken(
+      String operator, Set<Scope> scopes, Instant issueTime, Instant expiry, long generation) {
     JWTClaimsSet claims =
         new JWTClaimsSet.Builder()
             .issuer(CLUSTER_ISSUER)
@@ -57,7 +58,8 @@ public final class TokenSigner {
             .claim(
                 "scope",
                 scopes.stream().sorted().map(Scope::getApiName).collect(Collectors.joining(" ")))
-            .claim(GENERATION_CLAIM, generation == 0 ? null : generation).issueTime(Date.from(issueTime))
+            .claim(GENERATION_CLAIM, generation == 0 ? null : generation)
+            .issueTime(Date.from(issueTime))
             .expirationTime(Date.from(expiry))
             .build();
     JWSHeader header =

@@ -75,7 +75,12 @@ public record TokenTrust(TokenKeySet keys, TokenIssuers issuers) {
   TokenVerifier createVerifier(Map<TokenIssuers.Issuer, TrustedIssuer> issuerCache) {
     var own =
         new TokenIssuers.Issuer(
-            TokenSigner.CLUSTER_ISSUER, TokenSigner.CLUSTER_ISSUER, keys.jwks(), null, null, TrustedIssuer.PRIVILEGED_SCOPES);
+            TokenSigner.CLUSTER_ISSUER,
+            TokenSigner.CLUSTER_ISSUER,
+            keys.jwks(),
+            null,
+            null,
+            TrustedIssuer.PRIVILEGED_SCOPES);
     List<TokenIssuers.Issuer> allIssuers =
         Stream.concat(Stream.of(own), issuers.issuers().stream()).toList();
     issuerCache.keySet().retainAll(allIssuers);

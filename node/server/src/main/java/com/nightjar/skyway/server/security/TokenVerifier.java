@@ -1,6 +1,5 @@
 package com.nightjar.skyway.server.security;
 
-import java.util.Objects;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.RequestException;
 import com.nimbusds.jose.JOSEException;
@@ -25,6 +24,7 @@ import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,11 +39,11 @@ public final class TokenVerifier {
 
   private final Map<String, JWTProcessor<SecurityContext>> processorByIssuer = new HashMap<>();
   private final Map<String, TrustedIssuer> urlIssuerByName = new HashMap<>();
- private final Map<String, Set<Scope>> scopesByIssuer = new HashMap<>();
+  private final Map<String, Set<Scope>> scopesByIssuer = new HashMap<>();
 
   TokenVerifier(List<TrustedIssuer> issuers) {
- for (TrustedIssuer issuer : issuers) {
- scopesByIssuer.put(issuer.issuer(), issuer.scopes());
+    for (TrustedIssuer issuer : issuers) {
+      scopesByIssuer.put(issuer.issuer(), issuer.scopes());
       if (!(issuer.keys() instanceof ImmutableJWKSet)) {
         urlIssuerByName.put(issuer.issuer(), issuer);
       }
@@ -86,7 +86,9 @@ public final class TokenVerifier {
       }
       Set<Scope> scopes = readScopes(claims);
       scopes.retainAll(Objects.requireNonNull(scopesByIssuer.get(issuer)));
-      return new Caller(claims.getSubject(), scopes,
+      return new Caller(
+          claims.getSubject(),
+          scopes,
           claims.getExpirationTime().toInstant(),
           claims.getIssueTime() == null ? Instant.EPOCH : claims.getIssueTime().toInstant(),
           () -> {});

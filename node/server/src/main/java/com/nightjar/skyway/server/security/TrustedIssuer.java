@@ -1,8 +1,5 @@
 package com.nightjar.skyway.server.security;
 
-import java.util.stream.Stream;
-import java.util.EnumSet;
-import java.util.Set;
 import com.nightjar.skyway.api.JsonInput;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.TokenIssuers;
@@ -26,8 +23,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.text.ParseException;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
@@ -36,9 +36,11 @@ import org.jspecify.annotations.Nullable;
  * An issuer whose tokens are accepted if they name {@code audience} and one of its keys signed
  * them. They grant at most {@code scopes}.
  */
-record TrustedIssuer(String issuer, String audience, JWKSource<SecurityContext> keys, Set<Scope> scopes) {
+record TrustedIssuer(
+    String issuer, String audience, JWKSource<SecurityContext> keys, Set<Scope> scopes) {
   /** These reach other operators' plans, and an issuer may use their names for other services. */
-  static final List<String> PRIVILEGED_SCOPES = Stream.of(Scope.AUTHORITY, Scope.CONFIGURATION, Scope.READ).map(Scope::getApiName).toList();
+  static final List<String> PRIVILEGED_SCOPES =
+      Stream.of(Scope.AUTHORITY, Scope.CONFIGURATION, Scope.READ).map(Scope::getApiName).toList();
 
   /** The fields that name a file, relative to the list of issuers. */
   static final List<String> FILE_FIELDS = List.of("jwks_file", "ca_file");
@@ -64,15 +66,19 @@ record TrustedIssuer(String issuer, String audience, JWKSource<SecurityContext> 
         url == null
             ? new ImmutableJWKSet<>(parseKeySet(Objects.requireNonNull(issuer.jwks())))
             : createUrlSource(
-                parseUrl(url), certificates == null ? null : createSocketFactory(certificates)), listScopes(issuer.privilegedScopes()));
+                parseUrl(url), certificates == null ? null : createSocketFactory(certificates)),
+        listScopes(issuer.privilegedScopes()));
   }
 
   private static Set<Scope> listScopes(List<String> privilegedScopes) {
     if (!PRIVILEGED_SCOPES.containsAll(privilegedScopes)) {
-      throw RequestException.createInvalid("privileged_scopes is %.200s, expected some of %s", privilegedScopes, PRIVILEGED_SCOPES);
+      throw RequestException.createInvalid(
+          "privileged_scopes is %.200s, expected some of %s", privilegedScopes, PRIVILEGED_SCOPES);
     }
     Set<Scope> scopes = EnumSet.allOf(Scope.class);
-    scopes.removeIf(scope -> PRIVILEGED_SCOPES.contains(scope.getApiName()) && !privilegedScopes.contains(scope.getApiName()));
+    scopes.removeIf(scope ->
+        PRIVILEGED_SCOPES.contains(scope.getApiName())
+            && !privilegedScopes.contains(scope.getApiName()));
     return scopes;
   }
 
@@ -105,7 +111,7 @@ record TrustedIssuer(String issuer, String audience, JWKSource<SecurityContext> 
     String keySet = null;
     String url = null;
     String certificates = null;
-List<String> privilegedScopes = List.of();
+    List<String> privilegedScopes = List.of();
     JsonInput.Fields fields = input.startObject(FIELDS);
     while (fields.advanceField()) {
       switch (fields.getName()) {
@@ -115,7 +121,7 @@ List<String> privilegedScopes = List.of();
         case "jwks_url" -> url = readUrl(input);
         case "ca_file" -> certificates = readCertificates(input, path);
         case "privileged_scopes" -> privilegedScopes = input.readList(JsonInput::readString);
-default -> throw fields.createUnhandled();
+        default -> throw fields.createUnhandled();
       }
     }
     fields.requireFields(List.of("issuer", "audience"));

@@ -1,6 +1,5 @@
 package com.nightjar.skyway.server.http;
 
-import java.net.Socket;
 import static com.nightjar.skyway.server.http.TestServer.createCancellation;
 import static com.nightjar.skyway.server.http.TestServer.createFlight;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -37,6 +36,7 @@ import com.nightjar.skyway.server.service.GridAnswer;
 import com.nightjar.skyway.server.service.RequestContext;
 import com.uber.h3core.util.LatLng;
 import java.io.IOException;
+import java.net.Socket;
 import java.net.http.HttpClient;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -331,12 +331,24 @@ class HttpApiTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"site.test:8000,, 403", "127.0.0.1.site.test,, 403", "site.test, Via: 1.1 proxy, 200", "localhost:8000,, 200", "127.0.0.1:8000,, 200", "[::1]:8000,, 200"})
-  void insecureLoopbackNodeRefusesHostOfAnotherSite(String host, String header, int expectedStatus) throws Exception {
-    try (Socket socket = new Socket("127.0.0.1", client.createRequest("/").build().uri().getPort())) {
-      String request = "GET /v1/state HTTP/1.1\r\nHost: %s\r\n%s\r\n".formatted(host, header == null ? "" : header + "\r\n");
+  @CsvSource({
+    "site.test:8000,, 403",
+    "127.0.0.1.site.test,, 403",
+    "site.test, Via: 1.1 proxy, 200",
+    "localhost:8000,, 200",
+    "127.0.0.1:8000,, 200",
+    "[::1]:8000,, 200"
+  })
+  void insecureLoopbackNodeRefusesHostOfAnotherSite(String host, String header, int expectedStatus)
+      throws Exception {
+    try (Socket socket =
+        new Socket("127.0.0.1", client.createRequest("/").build().uri().getPort())) {
+      String request =
+          "GET /v1/state HTTP/1.1\r\nHost: %s\r\n%s\r\n"
+              .formatted(host, header == null ? "" : header + "\r\n");
       socket.getOutputStream().write(request.getBytes(StandardCharsets.US_ASCII));
-      assertThat(new String(socket.getInputStream().readNBytes(12), StandardCharsets.US_ASCII)).isEqualTo("HTTP/1.1 " + expectedStatus);
+      assertThat(new String(socket.getInputStream().readNBytes(12), StandardCharsets.US_ASCII))
+          .isEqualTo("HTTP/1.1 " + expectedStatus);
     }
   }
 

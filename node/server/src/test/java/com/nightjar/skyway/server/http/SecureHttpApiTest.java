@@ -291,12 +291,21 @@ class SecureHttpApiTest {
   @ValueSource(strings = {"read", "authority"})
   void outsideTokenGetsPrivilegedScopeOnlyIfItsIssuerHasIt(String scope) throws Exception {
     String path = "/v1/plans/" + bolt.submitPlan(createFlight("bolt", "b", 1)).id();
-    String token = signOutsideToken(createOutsideClaims().claim("scp", "openid plans write " + scope));
+    String token =
+        signOutsideToken(createOutsideClaims().claim("scp", "openid plans write " + scope));
     anonymous.withToken(token).sendGet(path).assertError(403, "another operator");
 
     Path issuersFile = directory.resolve(ApiSecurity.ISSUERS_FILE_NAME);
-    Files.writeString(issuersFile, Files.readString(issuersFile).replace("}", ", \"privileged_scopes\": [\"" + scope + "\"]}"));
-    assertThat(ApiSecurity.load(server.getSecurityFiles(), "dallas-0").getVerifier(server.getReplica().getConfiguration()).verifyToken(token).mayReadAll()).isTrue();
+    Files.writeString(
+        issuersFile,
+        Files.readString(issuersFile)
+            .replace("}", ", \"privileged_scopes\": [\"" + scope + "\"]}"));
+    assertThat(
+            ApiSecurity.load(server.getSecurityFiles(), "dallas-0")
+                .getVerifier(server.getReplica().getConfiguration())
+                .verifyToken(token)
+                .mayReadAll())
+        .isTrue();
   }
 
   private static JWTClaimsSet.Builder createOutsideClaims() {

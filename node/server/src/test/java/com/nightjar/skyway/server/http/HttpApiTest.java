@@ -314,14 +314,14 @@ class HttpApiTest {
         new Reservation(
             CellSet.of(TestServer.CELL),
             1,
-            Window.ofSeconds(1_800_000_000, 1_800_000_000 + 60 * 10_001));
+            Window.ofSeconds(1_800_000_000, 1_800_000_000 + 60 * 1_000_001));
     Plan oversized =
         new Plan("acme", "a", 1, 0, false, List.of(longReservation), List.of(), List.of());
 
     client
         .sendPost("/v1/plans", "{\"operater\": 1}".getBytes(StandardCharsets.UTF_8))
         .assertError(400, "operater is an unknown field");
-    client.sendPost("/v1/plans", oversized).assertError(413, "10000 (cell, layer, slot) triples");
+    client.sendPost("/v1/plans", oversized).assertError(413, "1000000 (cell, layer, slot) triples");
     client.sendPost("/v1/plans", new byte[(1 << 20) + 1]).assertError(413, "1 MiB");
     client
         .withHeader("Sec-Fetch-Site", "cross-site")

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param isDiscoveryEnabled whether the client also uses the other nodes of the topology
  * @param consistency of every read. By default, reads that can clear a flight are {@link
  *     Consistency#LATEST}
+ * @param isResending whether the plans were filed before a salvage, and may so enter damaged zones
  */
 public record ClientConfig(
     List<URI> endpoints,
@@ -32,7 +33,7 @@ public record ClientConfig(
     Duration attemptTimeout,
     int maxInFlightCount,
     boolean isDiscoveryEnabled,
-    Consistency consistency) {
+    Consistency consistency, boolean isResending) {
   public static final Duration DEFAULT_ATTEMPT_TIMEOUT = Duration.ofSeconds(5);
 
   /** Raises {@link IllegalArgumentException} for an invalid component. */
@@ -59,7 +60,7 @@ public record ClientConfig(
         DEFAULT_ATTEMPT_TIMEOUT,
         256,
         true,
-        Consistency.DEFAULT);
+        Consistency.DEFAULT, /* isResending= */ false);
   }
 
   /** Returns the API address of {@code node}. */
@@ -77,7 +78,8 @@ public record ClientConfig(
         attemptTimeout,
         maxInFlightCount,
         isDiscoveryEnabled,
-        consistency);
+        consistency,
+        isResending);
   }
 
   public ClientConfig withToken(@Nullable Supplier<String> supplier) {
@@ -90,7 +92,8 @@ public record ClientConfig(
         attemptTimeout,
         maxInFlightCount,
         isDiscoveryEnabled,
-        consistency);
+        consistency,
+        isResending);
   }
 
   public ClientConfig withSessionFile(@Nullable Path path) {
@@ -103,7 +106,8 @@ public record ClientConfig(
         attemptTimeout,
         maxInFlightCount,
         isDiscoveryEnabled,
-        consistency);
+        consistency,
+        isResending);
   }
 
   public ClientConfig withTimeouts(Duration newTimeout, Duration newAttemptTimeout) {
@@ -116,7 +120,8 @@ public record ClientConfig(
         newAttemptTimeout,
         maxInFlightCount,
         isDiscoveryEnabled,
-        consistency);
+        consistency,
+        isResending);
   }
 
   public ClientConfig withMaxInFlightCount(int count) {
@@ -129,7 +134,8 @@ public record ClientConfig(
         attemptTimeout,
         count,
         isDiscoveryEnabled,
-        consistency);
+        consistency,
+        isResending);
   }
 
   public ClientConfig withDiscovery(boolean isEnabled) {
@@ -142,7 +148,8 @@ public record ClientConfig(
         attemptTimeout,
         maxInFlightCount,
         isEnabled,
-        consistency);
+        consistency,
+        isResending);
   }
 
   public ClientConfig withConsistency(Consistency newConsistency) {
@@ -155,7 +162,12 @@ public record ClientConfig(
         attemptTimeout,
         maxInFlightCount,
         isDiscoveryEnabled,
-        newConsistency);
+        newConsistency,
+        isResending);
+  }
+
+  public ClientConfig withResending(boolean newIsResending) {
+    return new ClientConfig(endpoints, caCertificate, tokenSupplier, sessionFile, timeout, attemptTimeout, maxInFlightCount, isDiscoveryEnabled, consistency, newIsResending);
   }
 
   private static URI normalizeEndpoint(URI endpoint) {

@@ -1,5 +1,7 @@
 package com.nightjar.skyway.server.salvage;
 
+import com.nightjar.skyway.storage.Directories;
+import com.nightjar.skyway.server.cluster.NodeLayoutCopy;
 import com.nightjar.skyway.api.Layout;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
@@ -44,6 +46,9 @@ final class Survivors implements Closeable {
     this.request = request;
     layouts = new KnownLayouts(request.cluster().getLayouts());
     try {
+      for (Topology.Node node : request.cluster().getLayouts().listNodes()) {
+        layouts.addLayouts(new NodeLayoutCopy(request.cluster(), node.name()).mergeIntoCluster().getLayouts());
+      }
       List<NodeDirectory> directories =
           sortPaths(request.dataDirectories()).stream().map(NodeDirectory::new).toList();
       for (NodeDirectory directory : directories) {
@@ -88,39 +93,46 @@ final class Survivors implements Closeable {
   private void addDirectory(NodeDirectory directory) throws IOException {
     Map<UUID, Path> pathsByLayout = directory.listGenerations(request.cluster().getClusterId());
     String nodeName = findNodeName(directory, pathsByLayout.values());
-    boolean isDataDirectory = directory.isInitialized();
+    List<Path> unknownStates = new ArrayList<>();
+    boolean hasKnownState = false;
     for (Map.Entry<UUID, Path> entry : pathsByLayout.entrySet()) {
       DataDirectory.requireOwner(entry.getValue(), entry.getKey(), nodeName);
       StoppedDirectory stopped = resources.addResource(new StoppedDirectory(entry.getValue()));
-      if (!stopped.listStates().isEmpty() && !layouts.isGivenUp(entry.getKey())) {
-        isDataDirectory = true;
-        addGeneration(stopped, entry.getKey(), nodeName);
+      if (stopped.listStates().isEmpty() || layouts.isGivenUp(entry.getKey())) {
+        continue;
+      }
+      if (layouts.findLayout(entry.getKey()) instanceof Layout layout) {
+        addGeneration(stopped, layout, nodeName);
+        hasKnownState = true;
+      } else {
+        unknownStates.addAll(stopped.listStates());
       }
     }
-    if (!isDataDirectory && !request.isMissing(nodeName)) {
+    // A node forgets a layout only once it has the history in a later one.
+    unknownStates.forEach(state -> damagedFiles.add(state + " has an unknown layout, and is not read"));
+    if (!hasKnownState && !unknownStates.isEmpty()) {
       throw new IOException(
-          directory.root()
-              + " is no data directory of a node; if the node has lost its disk, name it with --lost");
+          "no input describes the layout of %s; pass that node's copy of the cluster directory as --cluster, or omit its data"
+              .formatted(unknownStates.getFirst()));
     }
-    suppliedNodes.add(nodeName);
-    startPositions = startPositions.mergePositions(directory.readStartPositions());
+    if (hasKnownState || directory.isInitialized()) {
+      suppliedNodes.add(nodeName);
+      startPositions = startPositions.mergePositions(directory.readStartPositions());
+    } else if (!Directories.listDirectories(directory.root(), "*").stream().allMatch(path -> path.endsWith("lost+found"))) {
+      throw new IOException(directory.root() + " has neither identity.properties nor state, expected the --data directory of a node");
+    }
   }
 
-  private void addGeneration(StoppedDirectory directory, UUID layoutId, String nodeName)
-      throws IOException {
-    Layout layout = layouts.findLayout(layoutId);
-    Topology.Node node = layout == null ? null : layout.findNode(nodeName).orElse(null);
-    if (layout != null && node != null) {
-      disksByGroup
-          .computeIfAbsent(
-              new GroupKey(layoutId, node.shard()),
-              _ -> new ShardDisks(layout, node.shard(), damagedFiles::add))
-          .addDirectory(directory, node, !request.isMissing(nodeName));
-    } else if (layout != null || Files.exists(directory.getCurrentState())) {
-      throw new IOException(
-          "no input describes the layout %s with a node \"%s\", to which %s belongs; pass that node's cluster directory as --cluster"
-              .formatted(layoutId, nodeName, directory.getCurrentState()));
-    }
+  private void addGeneration(StoppedDirectory directory, Layout layout, String nodeName) throws IOException {
+    Topology.Node node =
+        layout
+            .findNode(nodeName)
+            .orElseThrow(() ->
+                new IOException(
+                    "the layout of %s has no node \"%s\"; name the data directory after its node".formatted(directory.getCurrentState(), nodeName)));
+    disksByGroup
+        .computeIfAbsent(new GroupKey(layout.id(), node.shard()), _ -> new ShardDisks(layout, node.shard(), damagedFiles::add))
+        .addDirectory(directory, node, !request.isMissing(nodeName));
   }
 
   private void addBackup(BackupFile file) throws IOException {

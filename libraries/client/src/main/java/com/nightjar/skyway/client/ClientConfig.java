@@ -33,7 +33,8 @@ public record ClientConfig(
     Duration attemptTimeout,
     int maxInFlightCount,
     boolean isDiscoveryEnabled,
-    Consistency consistency, boolean isResending) {
+    Consistency consistency,
+    boolean isResending) {
   public static final Duration DEFAULT_ATTEMPT_TIMEOUT = Duration.ofSeconds(5);
 
   /** Raises {@link IllegalArgumentException} for an invalid component. */
@@ -60,7 +61,8 @@ public record ClientConfig(
         DEFAULT_ATTEMPT_TIMEOUT,
         256,
         true,
-        Consistency.DEFAULT, /* isResending= */ false);
+        Consistency.DEFAULT,
+        /* isResending= */ false);
   }
 
   /** Returns the API address of {@code node}. */
@@ -167,7 +169,17 @@ public record ClientConfig(
   }
 
   public ClientConfig withResending(boolean newIsResending) {
-    return new ClientConfig(endpoints, caCertificate, tokenSupplier, sessionFile, timeout, attemptTimeout, maxInFlightCount, isDiscoveryEnabled, consistency, newIsResending);
+    return new ClientConfig(
+        endpoints,
+        caCertificate,
+        tokenSupplier,
+        sessionFile,
+        timeout,
+        attemptTimeout,
+        maxInFlightCount,
+        isDiscoveryEnabled,
+        consistency,
+        newIsResending);
   }
 
   private static URI normalizeEndpoint(URI endpoint) {

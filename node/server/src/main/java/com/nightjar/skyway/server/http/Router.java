@@ -243,7 +243,8 @@ final class Router {
   private void requireRetained(Request request, long session) {
     Lineage lineage = services.config().lineage();
     lineage.requireRetained("Skyway-Session", session);
-    FeedCursor.requireRetained(lineage, Endpoints.findAfter(request), request.target().route() == Route.GET_FEED);
+    FeedCursor.requireRetained(
+        lineage, Endpoints.findAfter(request), request.target().route() == Route.GET_FEED);
   }
 
   private CompletableFuture<Response> guardRequest(

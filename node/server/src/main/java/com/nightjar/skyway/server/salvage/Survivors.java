@@ -1,21 +1,20 @@
 package com.nightjar.skyway.server.salvage;
 
-import com.nightjar.skyway.storage.Directories;
-import com.nightjar.skyway.server.cluster.NodeLayoutCopy;
 import com.nightjar.skyway.api.Layout;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
 import com.nightjar.skyway.server.cluster.Lineage;
 import com.nightjar.skyway.server.cluster.NodeDirectory;
+import com.nightjar.skyway.server.cluster.NodeLayoutCopy;
 import com.nightjar.skyway.server.cluster.StartPositions;
 import com.nightjar.skyway.server.maintenance.BackupChain;
 import com.nightjar.skyway.server.maintenance.BackupFile;
 import com.nightjar.skyway.storage.DataDirectory;
+import com.nightjar.skyway.storage.Directories;
 import com.nightjar.skyway.storage.Resources;
 import com.nightjar.skyway.storage.StoppedDirectory;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -47,7 +46,8 @@ final class Survivors implements Closeable {
     layouts = new KnownLayouts(request.cluster().getLayouts());
     try {
       for (Topology.Node node : request.cluster().getLayouts().listNodes()) {
-        layouts.addLayouts(new NodeLayoutCopy(request.cluster(), node.name()).mergeIntoCluster().getLayouts());
+        layouts.addLayouts(
+            new NodeLayoutCopy(request.cluster(), node.name()).mergeIntoCluster().getLayouts());
       }
       List<NodeDirectory> directories =
           sortPaths(request.dataDirectories()).stream().map(NodeDirectory::new).toList();
@@ -109,7 +109,8 @@ final class Survivors implements Closeable {
       }
     }
     // A node forgets a layout only once it has the history in a later one.
-    unknownStates.forEach(state -> damagedFiles.add(state + " has an unknown layout, and is not read"));
+    unknownStates.forEach(
+        state -> damagedFiles.add(state + " has an unknown layout, and is not read"));
     if (!hasKnownState && !unknownStates.isEmpty()) {
       throw new IOException(
           "no input describes the layout of %s; pass that node's copy of the cluster directory as --cluster, or omit its data"
@@ -118,20 +119,27 @@ final class Survivors implements Closeable {
     if (hasKnownState || directory.isInitialized()) {
       suppliedNodes.add(nodeName);
       startPositions = startPositions.mergePositions(directory.readStartPositions());
-    } else if (!Directories.listDirectories(directory.root(), "*").stream().allMatch(path -> path.endsWith("lost+found"))) {
-      throw new IOException(directory.root() + " has neither identity.properties nor state, expected the --data directory of a node");
+    } else if (!Directories.listDirectories(directory.root(), "*").stream()
+        .allMatch(path -> path.endsWith("lost+found"))) {
+      throw new IOException(
+          directory.root()
+              + " has neither identity.properties nor state, expected the --data directory of a node");
     }
   }
 
-  private void addGeneration(StoppedDirectory directory, Layout layout, String nodeName) throws IOException {
+  private void addGeneration(StoppedDirectory directory, Layout layout, String nodeName)
+      throws IOException {
     Topology.Node node =
         layout
             .findNode(nodeName)
             .orElseThrow(() ->
                 new IOException(
-                    "the layout of %s has no node \"%s\"; name the data directory after its node".formatted(directory.getCurrentState(), nodeName)));
+                    "the layout of %s has no node \"%s\"; name the data directory after its node"
+                        .formatted(directory.getCurrentState(), nodeName)));
     disksByGroup
-        .computeIfAbsent(new GroupKey(layout.id(), node.shard()), _ -> new ShardDisks(layout, node.shard(), damagedFiles::add))
+        .computeIfAbsent(
+            new GroupKey(layout.id(), node.shard()),
+            _ -> new ShardDisks(layout, node.shard(), damagedFiles::add))
         .addDirectory(directory, node, !request.isMissing(nodeName));
   }
 

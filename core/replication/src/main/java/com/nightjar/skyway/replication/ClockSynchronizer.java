@@ -35,6 +35,7 @@ final class ClockSynchronizer {
   private long shardCorrectionMicros;
   private long predecessorMicros;
   private boolean isServiceTimeConfirmed;
+private boolean hasFollowedPeers;
 
   ClockSynchronizer(
       MemberState member, MemberClock clock, PeerGroup peers, List<StreamReplica> streams) {
@@ -96,7 +97,8 @@ final class ClockSynchronizer {
     isServiceTimeConfirmed = false;
     maxPlausibleOffset = Long.MIN_VALUE;
     if (member.hasRecoveryQuorum) {
-      followPeers(clock.getNowMicros());
+      hasFollowedPeers = true;
+followPeers(clock.getNowMicros());
     } else {
       startClocks(clock.getNowMicros());
     }
@@ -115,7 +117,8 @@ final class ClockSynchronizer {
       startMicros =
           now + sortAndGetMedian(collectOffsets(isVoter, PeerLink::getSteeredOffsetMicros));
     } else {
-      int count = collectWallOffsets(link -> link.delay.hasSample());
+      long previousOffset = clock.service.getOffsetMicros();
+ int count = collectWallOffsets(link -> link.delay.hasSample());
       clock.service.setOffset(sortAndGetMedian(count));
 
       long loggedPosition =
@@ -126,6 +129,10 @@ final class ClockSynchronizer {
               || (count >= member.majority
                   && (isOffsetConfirmed(count, 0)
                       || startWithoutSlowClocks(count, Positions.getMicros(loggedPosition) - now)));
+      // A member that recovers again still validates requests, so it takes no unconfirmed time.
+      if (hasFollowedPeers && !member.hasClockQuorum) {
+        clock.service.setOffset(previousOffset);
+      }
       // Only a new or restored cluster, which has no entry yet, trusts the wall clocks.
       startMicros =
           loggedPosition == 0 && !member.isSuccessor

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.simulator;
 
+import static org.assertj.core.api.Assertions.within;
 import static com.nightjar.skyway.simulator.ScriptedCluster.SECOND_MICROS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -66,5 +67,43 @@ final class SuspensionScheduleTest {
     var submission = script.sendPlan(isolatedNode, script.createFlight(1, script.getCell(0)));
     assertThat(script.awaitStatus(submission)).isEqualTo(Status.ADMITTED);
     script.checkPromises();
+  }
+
+
+  /** Seed 7102953 of 0.3.0: the median of two wall clocks, without a quorum, was the slow one. */
+  @Test
+  void keepsServiceTimeWhileItRecoversBesideOneSlowClock() {
+    SimulatedNode node = script.getNode(0, 0);
+    SimulatedNode slowNode = script.getNode(0, 1);
+    SimulatedNode thirdNode = script.getNode(0, 2);
+    // The new process of node never gets a clock sample of thirdNode.
+    thirdNode.crashNode();
+    node.crashNode();
+    startAndAttestNode(node);
+    script.cluster.getNetwork().setFilter((sender, receiver, _) -> sender == node.getIndex() || receiver == node.getIndex());
+    startAndAttestNode(thirdNode);
+    script.cluster.getNodes().forEach(peer -> peer.reportRefusedConnection(node.getIndex()));
+    script.loop.runFor(3 * SECOND_MICROS);
+    thirdNode.crashNode();
+    slowNode.crashNode();
+    slowNode.setLargeClockError(-221 * SECOND_MICROS);
+    slowNode.startNode();
+    script.cluster.getNetwork().setFilter((_, _, _) -> false);
+    script.loop.runFor(3 * SECOND_MICROS);
+    assertThat(node.isVoting()).isFalse();
+    assertThat(node.isServing()).isTrue();
+
+    assertThat(node.getProcess().getStatus().replication().serviceMicros())
+        .isCloseTo(script.cluster.getUnixMicros(), within(SECOND_MICROS));
+    slowNode.getMachine().correctClock();
+    script.checkPromises();
+  }
+
+  private void startAndAttestNode(SimulatedNode node) {
+    node.startNode();
+    script.loop.runFor(SECOND_MICROS);
+    node.submitStatement(new OperatorStatement.CurrentDisk(node.getRecoveryStatus().incarnation()));
+    script.loop.runFor(5 * SECOND_MICROS);
+    assertThat(node.isServing()).isTrue();
   }
 }

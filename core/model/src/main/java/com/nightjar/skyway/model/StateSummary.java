@@ -72,6 +72,11 @@ public record StateSummary(
         digestLow + other.digestLow);
   }
 
+  /** Returns the summary without {@code subset}. */
+  public StateSummary subtractSummary(StateSummary subset) {
+    return new StateSummary(admittedCount - subset.admittedCount, excludedCount - subset.excludedCount, quarantinedCount - subset.quarantinedCount, digestHigh - subset.digestHigh, digestLow - subset.digestLow);
+  }
+
   public String formatDigest() {
     return HexFormat.of().toHexDigits(digestHigh) + HexFormat.of().toHexDigits(digestLow);
   }

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.replica.message;
 
+import com.nightjar.skyway.model.BinaryReader;
 import com.nightjar.skyway.model.BinaryWriter;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.PlanRecord;
@@ -29,7 +30,7 @@ public sealed interface PartitionMessage extends WireMessage
               new MessageCodec.Type<>(ConditionalVote.class, ConditionalVote::readFrom),
               new MessageCodec.Type<>(
                   Digest.class,
-                  reader -> new Digest(reader.readLong(), StateSummary.readFrom(reader))),
+                  reader -> new Digest(reader.readLong(), reader.readLong(), reader.readList(BinaryReader::readLong), StateSummary.readFrom(reader))),
               new MessageCodec.Type<>(
                   SnapshotRequest.class, reader -> new SnapshotRequest(reader.readLong())),
               new MessageCodec.Type<>(
@@ -45,11 +46,12 @@ public sealed interface PartitionMessage extends WireMessage
               new MessageCodec.Type<>(
                   ChunkAcknowledgement.class, _ -> new ChunkAcknowledgement())));
 
-  /** The summary of the sender's plans at or below {@code position}. */
-  record Digest(long position, StateSummary summary) implements PartitionMessage {
+  /** The summary of the plans in (after, position], apart from the sender's undecided attempts. */
+  record Digest(long after, long position, List<Long> undecidedPositions, StateSummary summary) implements PartitionMessage {
     @Override
     public void writeTo(BinaryWriter writer) {
-      summary.writeTo(writer.writeLong(position));
+      writer.writeLong(after).writeLong(position).writeList(undecidedPositions, (undecided, _) -> writer.writeLong(undecided));
+summary.writeTo(writer);
     }
   }
 

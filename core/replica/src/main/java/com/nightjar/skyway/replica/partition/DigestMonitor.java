@@ -1,5 +1,9 @@
 package com.nightjar.skyway.replica.partition;
 
+import com.nightjar.skyway.storage.DeferredAttempt;
+import java.util.stream.StreamSupport;
+import java.util.stream.LongStream;
+import java.util.List;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.StateSummary;
 import com.nightjar.skyway.replica.ReplicaConfig;
@@ -13,6 +17,8 @@ import java.util.TreeMap;
 
 /**
  * Compares digests with the shard group at common positions, and stops a node that has diverged.
+ *
+ * <p>Two digests of a range are comparable if both nodes lack the verdicts of the same attempts in it. While another shard is down, they can differ in that for long. So a report covers the last interval, and before that only the positions above every undecided attempt.
  */
 final class DigestMonitor {
   /** Every node reports at each multiple of this position. */
@@ -28,7 +34,7 @@ final class DigestMonitor {
       new TreeMap<>();
   private final BitSet differingRegions = new BitSet();
   private PartitionMessage.Digest ownReport =
-      new PartitionMessage.Digest(Positions.ORIGIN, StateSummary.EMPTY);
+      new PartitionMessage.Digest(Positions.ORIGIN, Positions.ORIGIN, List.of(), StateSummary.EMPTY);
 
   DigestMonitor(
       ReplicaConfig config,
@@ -48,11 +54,11 @@ final class DigestMonitor {
     }
   }
 
-  /** Reports and compares. The store has been advanced to {@code appliedPosition}. */
-  void advanceThrough(long appliedPosition) {
-    long position = appliedPosition - appliedPosition % INTERVAL;
+  /** Reports and compares. The store has been advanced to {@code appendPosition}. */
+  void advanceThrough(long appendPosition) {
+    long position = appendPosition - appendPosition % INTERVAL;
     if (position > ownReport.position() && position >= store.getBase().range().through()) {
-      ownReport = new PartitionMessage.Digest(position, store.getSummary(position));
+      ownReport = createReport(streamUndecidedPositions(Positions.ORIGIN, position - INTERVAL).max().orElse(Positions.ORIGIN), position);
       outbox.sendToReplicas(partition, ownReport);
     }
     if (!uncheckedReportsByRegion.isEmpty()) {
@@ -71,14 +77,18 @@ final class DigestMonitor {
     if (report.position() > ownReport.position()) {
       return false;
     }
-    if (report.position() < store.getBase().range().through()) {
+    long lowestPosition = report.after() == Positions.ORIGIN ? report.position() : report.after();
+    if (lowestPosition < store.getBase().range().through()) {
       return true;
     }
-    StateSummary expected =
-        report.position() == ownReport.position()
-            ? ownReport.summary()
-            : store.getSummary(report.position());
-    boolean isEqual = expected.equals(report.summary());
+    PartitionMessage.Digest expected =
+        report.after() == ownReport.after() && report.position() == ownReport.position() && report.undecidedPositions().equals(ownReport.undecidedPositions())
+            ? ownReport
+            : createReport(report.after(), report.position());
+    if (!expected.undecidedPositions().equals(report.undecidedPositions())) {
+      return true;
+    }
+    boolean isEqual = expected.equals(report);
     differingRegions.set(region, !isEqual);
     if (isEqual) {
       counters.incrementCounter(Counter.MATCHED_DIGESTS);
@@ -86,10 +96,26 @@ final class DigestMonitor {
         && !health.hasFailed()) {
       String reason =
           "diverged: digest %s at position %s differs from a majority of regions; keep the data directory, and start the node with a new one"
-              .formatted(expected.formatDigest(), Positions.formatPosition(report.position()));
+              .formatted(expected.summary().formatDigest(), Positions.formatPosition(report.position()));
       store.markDiverged(reason);
       health.stopServing(reason);
     }
     return true;
+  }
+
+  private PartitionMessage.Digest createReport(long after, long position) {
+    return new PartitionMessage.Digest(
+        after,
+        position,
+        streamUndecidedPositions(after, position).boxed().toList(),
+        store.getSummary(position).subtractSummary(after == Positions.ORIGIN ? StateSummary.EMPTY : store.getSummary(after)));
+  }
+
+  
+  private LongStream streamUndecidedPositions(long after, long through) {
+    return StreamSupport.stream(store.getDeferredAttempts().listAttemptsAbove(after).spliterator(), false)
+        .mapToLong(DeferredAttempt::position)
+        .takeWhile(position -> position <= through)
+        ;
   }
 }

@@ -236,7 +236,6 @@ public final class Partition {
 
   /** Runs timers, fills the outbox and publishes the progress. It follows {@link #decidePlans}. */
   public void flushOutput(long nowMicros) {
-    long appliedPosition = engine.getAppliedPosition();
     health.getBacklog().removeThrough(engine.getAppendPosition());
     votes.flushVotes(engine.getAppendPosition(), nowMicros);
     registry.publishIndexedPosition(id, engine.getIndexedPosition());
@@ -253,7 +252,7 @@ public final class Partition {
     verdictPoll.runTimers(nowMicros);
     pruner.removeArchivedPlans();
 
-    digests.advanceThrough(appliedPosition);
+    digests.advanceThrough(store.getAppendPosition());
     requestDueCheckpoint();
     publishProgress(nowMicros);
   }

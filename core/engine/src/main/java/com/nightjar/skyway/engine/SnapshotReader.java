@@ -107,12 +107,12 @@ final class SnapshotReader {
     }
     DecidedPlan plan = findDecidedPlan(id, true);
     if (plan != null) {
-      return new PlanState(plan, false, findReplacement(id, position));
+      return new PlanState(plan, findReplacement(id, position));
     }
     List<TrackedAttempt> attempts = directory.listUndecidedAttempts(id);
     return attempts.stream().anyMatch(attempt -> attempt.position <= position)
         ? null
-        : new PlanState(null, attempts.stream().anyMatch(TrackedAttempt::isSaved), null);
+        : new PlanState(null, attempts.stream().filter(TrackedAttempt::isSaved).mapToLong(attempt -> attempt.position).min().orElse(Positions.ORIGIN), null);
   }
 
   @Nullable List<OccupancyEntry> readOccupancy(CellSet cells, Window window, long position) {

@@ -34,13 +34,13 @@ class BinaryCodecTest {
     for (int index = 0; index < 30; index++) {
       DecidedPlan decided = history.addPlan(generator.createPlan());
       assertRoundTrip(
-          new PlanState(decided, false, decided.getId()), PlanState::writeTo, PlanState::readFrom);
+          new PlanState(decided, decided.getId()), PlanState::writeTo, PlanState::readFrom);
       assertRoundTrip(
           StateSummary.EMPTY.addPlan(decided, List.of()),
           StateSummary::writeTo,
           StateSummary::readFrom);
     }
-    assertRoundTrip(new PlanState(null, true, null), PlanState::writeTo, PlanState::readFrom);
+    assertRoundTrip(new PlanState(null, Long.MAX_VALUE, null), PlanState::writeTo, PlanState::readFrom);
     assertRoundTrip(
         new OccupancyEntry(seed, 3, 29_000_000, 7, Long.MAX_VALUE),
         OccupancyEntry::writeTo,

@@ -33,11 +33,7 @@ public sealed interface PlanFilter {
       case ByIds(List<PlanId> ids) -> listHomeZones(ids);
       case WithStubs(List<PlanId> ids) -> ids.isEmpty() ? null : listHomeZones(ids);
       case ByInactiveTarget(List<PlanId> targets) -> listHomeZones(targets);
-      case ByLabel label ->
-          label.zones().isEmpty()
-              ? null
-              : label.zones().stream().mapToInt(Integer::intValue).sorted().toArray();
-      case ByFields _, Notices _, EndingAfter _ -> null;
+      case ByFields _, ByLabel _, Notices _, EndingAfter _ -> null;
     };
   }
 
@@ -70,18 +66,17 @@ public sealed interface PlanFilter {
       @Nullable Window filingWindow)
       implements PlanFilter {}
 
-  /**
-   * The plans with an operator and reference that touch the partition of one of {@code zones}, or
-   * any if that is empty.
-   */
-  record ByLabel(String operator, String reference, List<Integer> zones) implements PlanFilter {
-    public ByLabel(String operator, String reference) {
-      this(operator, reference, List.of());
-    }
-  }
+  /** The plans with an operator and reference. */
+  record ByLabel(String operator, String reference) implements PlanFilter {}
 
-  /** The admitted plans that reserve or constrain an area, replaced or not, at any date. */
-  record InArea(CellSet cells, Window window) implements PlanFilter {
+  /**
+   * The admitted plans that reserve or constrain an area, replaced or not, at any date.
+   *
+   * @param operator their operator, or null for any
+   */
+  record InArea(CellSet cells, Window window, @Nullable String operator) implements PlanFilter {
+    public InArea(CellSet cells, Window window) { this(cells, window, null); }
+
     public boolean isConstrainedBy(Plan plan, Airspace airspace) {
       return plan.constraints().stream()
           .filter(constraint ->

@@ -207,7 +207,7 @@ final class ShardScheduleTest {
     script.loop.runFor(SECOND_MICROS);
 
     assertThat(script.awaitResult(script.sendQuery(node, new Query.PlanById(id))).value())
-        .isEqualTo(new PlanState(null, false, null));
+        .isEqualTo(new PlanState(null, null));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.replica.coordinator;
 
+import java.util.function.Consumer;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanState;
 import com.nightjar.skyway.model.RequestException;
@@ -26,34 +27,52 @@ final class PlanCopyFinder {
 
   /** The state may lack the plan's replacement. */
   void findPlan(PlanId id, ResponseHandler<ReadResult<PlanState>> handler) {
-    var read = new PartitionRequest.Read<>(new Query.PlanById(id), ReadBound.NONE);
-    calls.callPartition(
-        shardMap.getHomePartition(id),
-        read,
-        ResponseHandlers.createHandler(handler::onResult, error -> findCopy(read, error, handler)));
+    calls.callPartition(shardMap.getHomePartition(id), createRead(id),
+        ResponseHandlers.createHandler(handler::onResult, error -> findCopy(id, handler::onResult, () -> handler.onError(error))));
   }
 
-  private void findCopy(
-      PartitionRequest.Read<PlanState> read,
-      RequestException homeError,
-      ResponseHandler<ReadResult<PlanState>> handler) {
-    ResponseHandler<Optional<ReadResult<PlanState>>> joiningHandler =
-        ResponseHandlers.createJoiningHandler(
-            shardMap.getPartitionCount(),
-            results ->
-                results.stream()
-                    .flatMap(Optional::stream)
-                    .filter(result -> result.value().decided() != null)
-                    .findFirst()
-                    .ifPresentOrElse(handler::onResult, () -> handler.onError(homeError)),
-            handler::onError);
+  /** Like {@link #findPlan}, but it also reads a copy if the home partition lags behind it. */
+  void findAnyCopy(PlanId id, ResponseHandler<ReadResult<PlanState>> handler) {
+    findPlan(
+        id,
+        ResponseHandlers.createHandler(
+            result -> {
+              if (result.value().decided() == null) {
+                findCopy(id, handler::onResult, () -> handler.onResult(result));
+              } else {
+                handler.onResult(result);
+              }
+            },
+            handler::onError));
+  }
+
+  /** Yields the first copy that arrives, so that a failed partition does not delay it. */
+  private void findCopy(PlanId id, Consumer<ReadResult<PlanState>> onCopy, Runnable onAbsence) {
+    boolean[] isFound = {false};
+    int[] remainingCount = {shardMap.getPartitionCount()};
+    Runnable countAnswer =
+        () -> {
+          if (--remainingCount[0] == 0 && !isFound[0]) {
+            onAbsence.run();
+          }
+        };
     for (int partition = 0; partition < shardMap.getPartitionCount(); partition++) {
       calls.callPartition(
           partition,
-          read,
+          createRead(id),
           ResponseHandlers.createHandler(
-              result -> joiningHandler.onResult(Optional.of(result)),
-              _ -> joiningHandler.onResult(Optional.empty())));
+              result -> {
+                if (result.value().decided() != null && !isFound[0]) {
+                  isFound[0] = true;
+                  onCopy.accept(result);
+                }
+                countAnswer.run();
+              },
+              _ -> countAnswer.run()));
     }
+  }
+
+  private static PartitionRequest.Read<PlanState> createRead(PlanId id) {
+    return new PartitionRequest.Read<>(new Query.PlanById(id), ReadBound.NONE);
   }
 }

@@ -172,7 +172,7 @@ final class QueryRouter {
     ResponseHandler<?> rawHandler = handler;
     if (query instanceof Query.PlanById plan) {
       new PlanCopyFinder(config.shardMap(), calls)
-          .findPlan(plan.id(), (ResponseHandler<ReadResult<PlanState>>) rawHandler);
+          .findAnyCopy(plan.id(), (ResponseHandler<ReadResult<PlanState>>) rawHandler);
     } else {
       new UnorderedRead(calls, minPosition, (ResponseHandler<ReadResult<PlanPage>>) rawHandler)
           .readPage((Query.Listing) query, partitions);

@@ -139,7 +139,6 @@ public final class HistoryReader {
         plan == null ? null : store.findReplacements(List.of(plan)).get(plan.position());
     return new PlanState(
         plan,
-        false,
         replacement == null || replacement.position() > position ? null : replacement.id());
   }
 }

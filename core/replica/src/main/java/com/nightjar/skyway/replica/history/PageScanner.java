@@ -1,5 +1,7 @@
 package com.nightjar.skyway.replica.history;
 
+import java.util.Arrays;
+import com.nightjar.skyway.model.Zones;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.ArchivedRange;
 import com.nightjar.skyway.model.DecidedPlan;
@@ -159,6 +161,24 @@ final class PageScanner {
     }
   }
 
+  /**
+   * Returns whether this partition lists its copy of {@code plan}. A copy that it has only because
+   * of a target never gets the plan's replacement, and so may be listed only where {@link
+   * PlanPage#mergePages} also gets that of one of the plan's own zones.
+   */
+  private boolean mayListPlan(PlanFilter filter, DecidedPlan plan) {
+    return switch (filter) {
+      
+      // These ask the home partition of every plan that they select.
+      case PlanFilter.ByLabel _, PlanFilter.ByFields _, PlanFilter.ByIds _, PlanFilter.WithStubs _ -> isHomePlan(plan.getId());
+      // These ask every partition, or that of a zone which the plan reserves or constrains.
+      case PlanFilter.Notices _, PlanFilter.EndingAfter _, PlanFilter.InArea _, PlanFilter.OnCorridors _, PlanFilter.AtPositions _ -> true;
+      // An excluded plan has no replacement.
+      case PlanFilter.ByInactiveTarget _ -> true;
+    };
+  }
+
+
   private boolean isHomePlan(PlanId id) {
     return shardMap.getHomePartition(id) == partition;
   }
@@ -167,8 +187,6 @@ final class PageScanner {
     private final Query.Listing listing;
     private final List<DecidedPlan> plans = new ArrayList<>();
 
-    /** Every partition is asked, so only a plan's home partition lists it. */
-    private final boolean requiresHome;
 
     private long completeThrough;
     private int candidateCount;
@@ -177,10 +195,6 @@ final class PageScanner {
 
     Collector(Query.Listing listing, long through) {
       this.listing = listing;
-      requiresHome =
-          listing.filter() instanceof PlanFilter.ByFields
-              || (listing.filter() instanceof PlanFilter.ByLabel label && label.zones().isEmpty())
-              || listing.filter() instanceof PlanFilter.WithStubs;
       completeThrough = through;
     }
 
@@ -189,8 +203,7 @@ final class PageScanner {
         deadlineMicros = clock.getAsLong() + MAX_MATCHING_MICROS;
       }
       byteCount += plan.estimateBytes();
-      if ((!requiresHome || isHomePlan(plan.getId()))
-          && FilterRules.matchesPlan(listing.filter(), plan, airspace)) {
+      if (mayListPlan(listing.filter(), plan) && FilterRules.matchesPlan(listing.filter(), plan, airspace)) {
         plans.add(plan);
       }
       boolean hasCapacity =

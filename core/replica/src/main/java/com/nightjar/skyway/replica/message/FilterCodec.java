@@ -42,9 +42,9 @@ final class FilterCodec {
               .writeVarint(BY_LABEL)
               .writeString(label.operator())
               .writeString(label.reference())
-              .writeList(label.zones(), (zone, _) -> writer.writeVarint(zone));
+              ;
       case PlanFilter.InArea area ->
-          writeArea(area.cells(), area.window(), writer.writeVarint(IN_AREA));
+          { writeArea(area.cells(), area.window(), writer.writeVarint(IN_AREA)); writer.writeOptional(area.operator(), (operator, _) -> writer.writeString(operator)); }
       case PlanFilter.OnCorridors names ->
           writeWindow(
               names.window(),
@@ -81,9 +81,8 @@ final class FilterCodec {
       case BY_LABEL ->
           new PlanFilter.ByLabel(
               reader.readString(),
-              reader.readString(),
-              reader.readList(_ -> reader.readInt(Zones.ALL)));
-      case IN_AREA -> new PlanFilter.InArea(readCells(reader), readWindow(reader));
+              reader.readString());
+      case IN_AREA -> new PlanFilter.InArea(readCells(reader), readWindow(reader), reader.readOptional(BinaryReader::readString));
       case ON_CORRIDORS ->
           new PlanFilter.OnCorridors(reader.readList(BinaryReader::readString), readWindow(reader));
       case ENDING_AFTER -> new PlanFilter.EndingAfter(reader.readLong());

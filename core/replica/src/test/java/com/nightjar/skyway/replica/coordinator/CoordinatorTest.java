@@ -132,7 +132,7 @@ final class CoordinatorTest implements NodeEnvironment, PartitionService {
 
   @Test
   void pollsTargetBehindDeferredAttemptByTimerUntilTimeout() {
-    answerRead = read -> new ReadResult<>(read.bound().position(), new PlanState(null, true, null));
+    answerRead = read -> new ReadResult<>(read.bound().position(), new PlanState(null, Long.MAX_VALUE, null));
 
     submitPlan(createCancellation("acme", List.of(createFlight("acme", "a", CellSet.of(CELL)))), 0);
     runSteps(6000, 1000);
@@ -149,8 +149,8 @@ final class CoordinatorTest implements NodeEnvironment, PartitionService {
             new ReadResult<>(
                 read.bound().position(),
                 nowMicros < START_MICROS + 100_000
-                    ? new PlanState(null, true, null)
-                    : new PlanState(flight, false, null));
+                    ? new PlanState(null, Long.MAX_VALUE, null)
+                    : new PlanState(flight, null));
 
     submitPlan(createCancellation("acme", List.of(flight)), 0);
     runSteps(110, 1000);
@@ -256,7 +256,7 @@ final class CoordinatorTest implements NodeEnvironment, PartitionService {
         read ->
             new ReadResult<>(
                 read.bound().position(),
-                new PlanState(flight, false, read.bound().position() < 7 ? null : cancellation));
+                new PlanState(flight, read.bound().position() < 7 ? null : cancellation));
 
     submitPlan(flight.plan().decodePlan(), 7);
 
@@ -275,7 +275,7 @@ final class CoordinatorTest implements NodeEnvironment, PartitionService {
             .findFirst()
             .orElseThrow();
     answerRead =
-        read -> new ReadResult<>(read.bound().position(), new PlanState(flight, false, null));
+        read -> new ReadResult<>(read.bound().position(), new PlanState(flight, null));
 
     submitPlan(
         Contingencies.createDeclaration(
@@ -297,8 +297,8 @@ final class CoordinatorTest implements NodeEnvironment, PartitionService {
                 read.bound().position(),
                 read.query().equals(new Query.PlanById(flight.getId()))
                     ? new PlanState(
-                        flight, false, read.bound().position() < 7 ? null : cancellation.getId())
-                    : new PlanState(cancellation, false, null));
+                        flight, read.bound().position() < 7 ? null : cancellation.getId())
+                    : new PlanState(cancellation, null));
 
     submitPlan(
         Contingencies.createDeclaration(
@@ -404,7 +404,7 @@ final class CoordinatorTest implements NodeEnvironment, PartitionService {
     Map<Query<?>, DecidedPlan> planByQuery = new HashMap<>();
     plans.forEach(plan -> planByQuery.put(new Query.PlanById(plan.getId()), plan));
     answerRead =
-        read -> new ReadResult<>(1, new PlanState(planByQuery.get(read.query()), false, null));
+        read -> new ReadResult<>(1, new PlanState(planByQuery.get(read.query()), null));
   }
 
   private void runSteps(int stepCount, long stepMicros) {

@@ -78,7 +78,7 @@ final class PlanRouterTest implements PartitionService {
   public <T> void callPartition(
       int partition, PartitionRequest<T> request, ResponseHandler<T> handler) {
     if (!(request instanceof PartitionRequest.Submit submit)) {
-      handler.onResult((T) new ReadResult<>(1, new PlanState(target, false, null)));
+      handler.onResult((T) new ReadResult<>(1, new PlanState(target, null)));
     } else if (submit.expiryMicros() < PARTITION_MICROS) {
       handler.onError(RequestException.createInvalid("expired"));
     } else {

@@ -72,7 +72,7 @@ final class MessageFuzzTest {
     fuzzRequest(
         new PartitionRequest.Submit(PLAN, new int[] {7}, 5, 8, 6, 7, 9),
         new Acknowledgement(ID, 99, 99, VERDICT));
-    fuzzRead(new Query.PlanById(ID), new PlanState(DECIDED, false, ID));
+    fuzzRead(new Query.PlanById(ID), new PlanState(DECIDED, ID));
     fuzzRead(
         new Query.Occupancy(CELLS, WINDOW),
         new AreaLoad(List.of(new OccupancyEntry(CELLS.getCell(0), 1, 2, 3, 4)), true));
@@ -95,7 +95,7 @@ final class MessageFuzzTest {
           new Query.Listing(filter, 5, 500, 10),
           new PlanPage(List.of(new PlanRecord(DECIDED, new Replacement(ID, 7))), 99));
     }
-    fuzzRead(new Query.StoredPlan(ID), new PlanState(DECIDED, false, ID));
+    fuzzRead(new Query.StoredPlan(ID), new PlanState(DECIDED, ID));
     fuzzRead(new Query.State(), StateSummary.EMPTY);
     fuzzRead(new Query.DryRun(PLAN), VERDICT);
   }

@@ -65,7 +65,7 @@ public final class Explainer {
     plan = decided.plan().decodePlan();
     this.related = new HashMap<>(related);
     for (PlanId id : listRelatedIds(decided)) {
-      this.related.putIfAbsent(id, new PlanState(null, false, null));
+      this.related.putIfAbsent(id, new PlanState(null, null));
     }
     this.rules = rules;
     airspace = rules.getAirspace();

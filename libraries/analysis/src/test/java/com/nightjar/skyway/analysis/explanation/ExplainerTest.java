@@ -143,10 +143,10 @@ class ExplainerTest {
     DecidedPlan decided = history.addPlan(plan);
     Map<PlanId, PlanState> related = new HashMap<>();
     for (DecidedPlan other : history.listPlans()) {
-      related.put(other.getId(), new PlanState(other, false, null));
+      related.put(other.getId(), new PlanState(other, null));
       if (other.verdict().status() == Status.ADMITTED) {
         for (PlanId target : other.plan().decodePlan().replaces()) {
-          related.put(target, new PlanState(related.get(target).decided(), false, other.getId()));
+          related.put(target, new PlanState(related.get(target).decided(), other.getId()));
         }
       }
     }
@@ -182,7 +182,7 @@ class ExplainerTest {
     Explanation explanation =
         Explainer.explainPlan(
             excluded,
-            Map.of(cap.getId(), new PlanState(cap, false, null)),
+            Map.of(cap.getId(), new PlanState(cap, null)),
             new AirspaceRules(AIRSPACE, List.of()),
             _ -> true,
             excluded.position());

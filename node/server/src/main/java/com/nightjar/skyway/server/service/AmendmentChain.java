@@ -1,5 +1,7 @@
 package com.nightjar.skyway.server.service;
 
+import com.nightjar.skyway.model.Replacement;
+import java.util.Optional;
 import com.nightjar.skyway.api.AppliedSet;
 import com.nightjar.skyway.api.ConflictAnswer;
 import com.nightjar.skyway.api.Consistency;
@@ -124,7 +126,8 @@ final class AmendmentChain {
     // A replacement is permanent, and so is a cancellation, so only another end of the chain waits
     // for the bound.
     return RemovedPlans.recoverFrom(
-            ErrorCode.UNAVAILABLE, readPlan(query, ReadBound.NONE), error -> readCopy(query, error))
+ ErrorCode.UNAVAILABLE, readPlan(query, ReadBound.NONE), error -> readCopy(query).thenApply(copy -> copy.orElseThrow(() -> error)))
+ .thenCompose(result -> result.value().decided() == null && acceptsLocalState() ? readCopy(query).thenApply(copy -> copy.orElse(result)) : CompletableFuture.completedFuture(result))
         .thenCompose(result ->
             needsBound(result) ? readPlan(query, bound) : CompletableFuture.completedFuture(result))
         // The answer to a resubmission names the first replacement, which may be above the bound.
@@ -132,7 +135,7 @@ final class AmendmentChain {
             length == 2 && isReplacementAbove(result)
                 ? readPlan(query, ReadBound.ofSession(maxReplacementPosition))
                 : CompletableFuture.completedFuture(result))
-        .thenCompose(result -> addStub(query.id(), result))
+        
         .thenApply(result -> {
           boolean continues = visitPlan(result);
           context.requireCurrent(result.isStale() && current != null);
@@ -140,17 +143,29 @@ final class AmendmentChain {
         });
   }
 
-  /** Another partition's copy may lack its replacement, so it cannot show an active amendment. */
-  private CompletableFuture<ReadResult<PlanState>> readCopy(
-      Query.PlanById query, RequestException homeError) {
-    return readPlan(query, new ReadBound(Positions.ORIGIN, ReadBound.Mode.UNORDERED))
-        .thenApply(result -> {
-          if (result.value().decided() instanceof DecidedPlan decided
-              && !(isActive(result.value()) && continuesFlight(decided))) {
-            return result;
+  /**
+   * Another partition's copy may lack its replacement, so it shows an active amendment only at the
+   * amendment's own position.
+   */
+  private CompletableFuture<Optional<ReadResult<PlanState>>> readCopy(Query.PlanById query) {
+    return runQuery(query, new ReadBound(Positions.ORIGIN, ReadBound.Mode.UNORDERED))
+        .handle((result, _) -> {
+          if (result == null || !(result.value().decided() instanceof DecidedPlan decided)) {
+            return Optional.empty();
           }
-          throw homeError;
+          return isActive(result.value()) && continuesFlight(decided)
+              ? Optional.of(new ReadResult<>(decided.position(), result.value())).filter(_ -> acceptsLocalState())
+              : Optional.of(result);
         });
+  }
+
+  /** A local read accepts an amendment's state at any position that covers the session. */
+  private boolean acceptsLocalState() {
+    return context.consistency() == Consistency.LOCAL && previous != null;
+  }
+
+  private CompletableFuture<ReadResult<PlanState>> readPlan(Query.PlanById query, ReadBound readBound) {
+    return runQuery(query, readBound).thenCompose(result -> addStub(query.id(), result));
   }
 
   private CompletableFuture<ReadResult<PlanState>> addStub(
@@ -160,13 +175,11 @@ final class AmendmentChain {
         .thenApply(stubs ->
             stubs.get(id) instanceof PlanRecord stub
                 ? new ReadResult<>(
-                    result.through(), new PlanState(stub.decided(), false, stub.getReplacedBy()))
+                    stub.replacement() instanceof Replacement replacement ? replacement.position() : result.through(), new PlanState(stub.decided(), stub.getReplacedBy()))
                 : result);
   }
 
-  private CompletableFuture<ReadResult<PlanState>> readPlan(
-      Query.PlanById query, ReadBound readBound) {
-    if (length > 2) {
+  private CompletableFuture<ReadResult<PlanState>> runQuery(Query.PlanById query, ReadBound readBound) { if (length > 2) {
       return replica.runStep(context, query, readBound, /* isContinuation= */ true);
     }
     CompletableFuture<ReadResult<PlanState>> result = replica.runQuery(context, query, readBound);
@@ -177,22 +190,20 @@ final class AmendmentChain {
   /** Returns whether {@code result} may be different at the bound. */
   private boolean needsBound(ReadResult<PlanState> result) {
     DecidedPlan decided = result.value().decided();
-    // A local read accepts an amendment's state at any position that covers the session.
-    boolean isLocal =
-        context.consistency() == Consistency.LOCAL && previous != null && decided != null;
+boolean isLocal = acceptsLocalState() && decided != null;
     return (decided == null || (isActive(result.value()) && continuesFlight(decided)))
         && (!isLocal || result.through() < context.session());
   }
 
   /**
    * Returns whether the replacement of {@link #previous} is above the position of {@code result},
-   * which its home partition gave. An archive removes no replacement of a plan that it keeps.
+   * which its home partition gave. A stub has that replacement's exact position. A plan in the archived range that is still stored has only an upper bound, and 0.2.0 may have archived its replacement without a stub.
    */
   private boolean isReplacementAbove(ReadResult<PlanState> result) {
     return previous != null
         && result.value().decided() == null
         && result.through() < maxReplacementPosition
-        && !replica.getArchivedRange().isRemoved(previous.position());
+        && (PlanStubs.isStub(previous) || previous.position() > replica.getArchive().stubsAfter() || !replica.getArchivedRange().isRemoved(previous.position()));
   }
 
   private boolean continuesFlight(DecidedPlan decided) {

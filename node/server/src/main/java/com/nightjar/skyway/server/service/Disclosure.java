@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.service;
 
+import java.util.function.Function;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.model.DecidedPlan;
@@ -69,13 +70,6 @@ final class Disclosure {
   /** Redacts the cores of readable plans, and reduces each other plan to its public part. */
   CompletableFuture<List<PlanRecord>> redactRecords(
       RequestContext context, List<PlanRecord> records) {
-    return redactRecords(context, records, () -> findVisibleReplacements(context, records));
-  }
-
-  private CompletableFuture<List<PlanRecord>> redactRecords(
-      RequestContext context,
-      List<PlanRecord> records,
-      Supplier<CompletableFuture<Predicate<PlanId>>> findReplacements) {
     if (context.caller().mayReadAll() || records.isEmpty()) {
       return CompletableFuture.completedFuture(records);
     }
@@ -83,35 +77,21 @@ final class Disclosure {
             context,
             records.stream().map(record -> record.decided().verdict()),
             records.getLast().getPosition())
-        .thenCombine(findReplacements.get(), Predicate::or)
+        .thenCombine(findVisibleReplacements(context, records), Predicate::or)
         .thenApply(isVisible ->
             new MappedList<>(records, record -> redactRecord(context.caller(), record, isVisible)));
   }
 
-  /**
-   * Like {@link #redactRecords(RequestContext, List)}, but it also redacts the replacements if one
-   * is unavailable. A feed has already advanced past {@code records}, so it must report them.
-   */
-  CompletableFuture<List<PlanRecord>> redactFeedRecords(
-      RequestContext context, List<PlanRecord> records) {
-    return redactRecords(
-        context,
-        records,
-        () ->
-            RemovedPlans.recoverFrom(
-                ErrorCode.UNAVAILABLE,
-                findVisibleReplacements(context, records),
-                _ -> CompletableFuture.completedFuture(_ -> false)));
-  }
 
   /** Yields {@code replacedBy}, or {@link PlanId#REDACTED} if that is another operator's flight. */
   CompletableFuture<@Nullable PlanId> redactReplacement(
       RequestContext context, @Nullable PlanId replacedBy) {
     if (replacedBy == null || context.caller().mayReadAll()) {
-      return CompletableFuture.<@Nullable PlanId>completedFuture(replacedBy);
-    }
+      return CompletableFuture.<@Nullable PlanId>completedFuture(replacedBy); }
+List<PlanId> ids = List.of(replacedBy);
+ReadBound bound = new ReadBound(Positions.ORIGIN, ReadBound.Mode.LATEST);
     return findVisibleIds(
-            context, List.of(replacedBy), new ReadBound(Positions.ORIGIN, ReadBound.Mode.LATEST))
+            context, ids, visitor -> replica.visitReplacements(context, ids, bound, visitor))
         .<@Nullable PlanId>thenApply(
             isVisible -> isVisible.test(replacedBy) ? replacedBy : PlanId.REDACTED);
   }
@@ -127,11 +107,10 @@ final class Disclosure {
     if (replacements.isEmpty()) {
       return CompletableFuture.completedFuture(_ -> false);
     }
-    return findVisibleIds(
-        context,
-        replacements.stream().map(Replacement::id).distinct().toList(),
-        ReadBound.ofSession(
-            replacements.stream().mapToLong(Replacement::position).max().orElseThrow()));
+    List<PlanId> ids = replacements.stream().map(Replacement::id).distinct().toList();
+ReadBound bound = ReadBound.ofSession(
+            replacements.stream().mapToLong(Replacement::position).max().orElseThrow());
+return findVisibleIds(context, ids, visitor -> replica.visitReplacements(context, ids, bound, visitor));
   }
 
   private CompletableFuture<Predicate<PlanId>> findVisibleMembers(
@@ -146,11 +125,11 @@ final class Disclosure {
             .flatMap(conflict -> conflict.core().stream())
             .distinct()
             .toList();
-    return findVisibleIds(context, ids, ReadBound.ofSession(position));
+    return findVisibleIds(context, ids, visitor -> replica.visitDecidedPlans(context, ids, ReadBound.ofSession(position), /* isContinuation= */ true, visitor));
   }
 
   private CompletableFuture<Predicate<PlanId>> findVisibleIds(
-      RequestContext context, List<PlanId> ids, ReadBound bound) {
+      RequestContext context, List<PlanId> ids, Function<Consumer<DecidedPlan>, CompletableFuture<?>> visitPlans) {
     Set<PlanId> visibleIds = ConcurrentHashMap.newKeySet();
     Set<PlanId> missingIds = ConcurrentHashMap.newKeySet();
     missingIds.addAll(ids);
@@ -161,10 +140,8 @@ final class Disclosure {
             visibleIds.add(member.getId());
           }
         };
-    return replica
-        .visitDecidedPlans(context, ids, bound, /* isContinuation= */ true, visitor)
-        .thenCompose(_ -> RemovedPlans.readStubs(replica, context, List.copyOf(missingIds)))
-        .thenAccept(stubs -> stubs.values().forEach(stub -> visitor.accept(stub.decided())))
+    return visitPlans.apply(visitor)
+ .thenCompose(_ -> RemovedPlans.readStubs(replica, context, List.copyOf(missingIds))) .thenAccept(stubs -> stubs.values().forEach(stub -> visitor.accept(stub.decided())))
         .thenApply(_ -> visibleIds::contains);
   }
 

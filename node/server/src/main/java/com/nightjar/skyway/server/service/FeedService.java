@@ -384,7 +384,7 @@ public final class FeedService {
         cursors.add(cursor);
       }
       return disclosure
-          .redactFeedRecords(
+          .redactRecords(
               isLive ? liveContext : context,
               notices.stream().map(FeedPage.Notice::record).toList())
           .thenApply(records ->

@@ -129,7 +129,7 @@ public final class ListingService {
     context.caller().authorizeListing(operator);
     return readPage(
         createListing(
-            new PlanFilter.ByLabel(operator, reference, List.of()), page.omitArchived(true)),
+            new PlanFilter.ByLabel(operator, reference), page.omitArchived(true)),
         new Page(
             context,
             page.limit(),

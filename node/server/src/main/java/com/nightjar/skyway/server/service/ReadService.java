@@ -219,7 +219,7 @@ public final class ReadService {
                       Map.of(
                           target,
                           new PlanState(
-                              result.value().decided(), result.value().isPending(), replacedBy))));
+                              result.value().decided(), result.value().pendingPosition(), replacedBy))));
     }
     Map<PlanId, PlanState> stateById = new ConcurrentHashMap<>();
     AtomicLong byteCount = new AtomicLong();
@@ -231,7 +231,7 @@ public final class ReadService {
             /* isContinuation= */ true,
             plan -> {
               context.reserveAnswer(byteCount.addAndGet(plan.plan().content().length));
-              stateById.put(plan.getId(), new PlanState(plan, false, null));
+              stateById.put(plan.getId(), new PlanState(plan, null));
             })
         .thenApply(_ -> stateById);
   }
@@ -244,7 +244,7 @@ public final class ReadService {
       if (!result.value().isPending()) {
         throw new UnknownPlanException(describeUnknownPlan(id), appliedSet);
       }
-      String session = Positions.formatPosition(Math.max(context.session(), result.through()));
+      String session = Positions.formatPosition(Math.max(context.session(), result.value().pendingPosition()));
       PlanAnswer pending =
           new PlanAnswer(
               id,

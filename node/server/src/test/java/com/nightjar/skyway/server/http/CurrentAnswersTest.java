@@ -61,7 +61,17 @@ final class CurrentAnswersTest {
   }
 
   @Test
-  void readsCurrentAmendmentAtSession() throws Exception {
+  void coversPendingPlanWithSessionOfItsRead() throws Exception {
+    PlanId id = PlanCodec.encodePlan(TestServer.createFlight("acme", "b", 1), TestServer.AIRSPACE).id();
+    long position = Positions.parsePosition("session", client.submitPlan(FLIGHT).session()) + 1000;
+    server.getReplica().addPendingPlan(id, position);
+
+    var response = client.sendGet("/v1/plans/" + id).response();
+    assertThat(response.statusCode()).isEqualTo(202);
+    assertThat(response.body()).contains("\"session\":\"" + Positions.formatPosition(position));
+  }
+
+  @Test void readsCurrentAmendmentAtSession() throws Exception {
     PlanId id = client.submitPlan(FLIGHT).id();
     String session = client.submitPlan(createAmendment(id)).session();
 

@@ -116,20 +116,23 @@ final class ReplacementAccessTest {
 
   @Test
   void listingFailsIfOwnAmendmentIsUnavailable() throws Exception {
-    saveUnavailableAmendment();
+    saveUnavailableAmendment(/* hasCopy= */ false);
 
     acme.sendGet("/v1/plans").assertError(503, "no majority");
     acme.sendPost("/v1/inquiry", TestClient.AREA).assertError(503, "no majority");
   }
 
-  /** Expects the known issue feed-redacts-own-amendment. */
   @Test
-  void feedRedactsOwnAmendmentThatIsUnavailable() throws Exception {
-    saveUnavailableAmendment();
-
+  void readsOwnAmendmentFromCopyWhileItsHomePartitionIsUnavailable() throws Exception {
+    PlanId id = acme.submitPlan(FLIGHT).id();
+    PlanId amendmentId = saveUnavailableAmendment(/* hasCopy= */ true);
     try (TestClient.Feed feed = acme.openFeed("?after=0000000000000000")) {
-      assertThat(feed.readPlanEvent().plan().replacedBy()).isEqualTo(PlanId.REDACTED);
+      assertThat(feed.readPlanEvent().plan().replacedBy()).isEqualTo(amendmentId);
     }
+    PlanAnswer answer = acme.sendGet("/v1/plans/" + id + "?consistency=local").parseSuccess(PlanAnswer.class);
+    assertThat(answer.replacedBy()).isEqualTo(amendmentId);
+    assertThat(answer.current()).isEqualTo(amendmentId);
+    acme.sendGet("/v1/plans/" + id).assertError(503, "no majority");
   }
 
   @Test
@@ -188,17 +191,18 @@ final class ReplacementAccessTest {
   }
 
   /** Amends {@link #FLIGHT}, and fails each later lookup of the amendment by its id. */
-  private void saveUnavailableAmendment() throws Exception {
+  private PlanId saveUnavailableAmendment(boolean hasCopy) throws Exception {
     PlanId id = acme.submitPlan(FLIGHT).id();
     PlanId amendmentId =
         acme.submitPlan(FLIGHT.withEffects(FLIGHT.reservations(), List.of(), List.of(id))).id();
     server
         .getReplica()
-        .interceptQueries((query, _) -> {
-          if (query.equals(new Query.PlanById(amendmentId))) {
+        .interceptQueries((query, bound) -> {
+          if (query.equals(new Query.PlanById(amendmentId)) && !(hasCopy && bound.mode() == ReadBound.Mode.UNORDERED)) {
             throw new RequestException(ErrorCode.UNAVAILABLE, "no majority");
           }
         });
+return amendmentId;
   }
 
   private TestClient connectClient(String operator, Scope... scopes) throws Exception {

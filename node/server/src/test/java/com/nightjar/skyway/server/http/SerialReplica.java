@@ -82,6 +82,7 @@ public final class SerialReplica implements ReplicaService, AutoCloseable {
 
   /** The position of a stale shard, or null without one. */
   private Long stalledPosition;
+private final Map<PlanId, Long> pendingPositionById = new HashMap<>();
 
   SerialReplica(Airspace airspace) {
     this.airspace = airspace;
@@ -109,7 +110,9 @@ public final class SerialReplica implements ReplicaService, AutoCloseable {
     thread.execute(() -> stalledPosition = through);
   }
 
-  public void resumeListings() {
+  void addPendingPlan(PlanId id, long position) { thread.execute(() -> pendingPositionById.put(id, position)); }
+
+public void resumeListings() {
     thread.execute(() -> stalledPosition = null);
   }
 
@@ -387,7 +390,7 @@ public final class SerialReplica implements ReplicaService, AutoCloseable {
   private Object evaluateQuery(Query<?> query) {
     return switch (query) {
       case Query.PlanById plan ->
-          new PlanState(planById.get(plan.id()), false, replacementByTarget.get(plan.id()));
+          new PlanState(planById.get(plan.id()), pendingPositionById.getOrDefault(plan.id(), Positions.ORIGIN), replacementByTarget.get(plan.id()));
       case Query.StoredPlan plan -> evaluateQuery(new Query.PlanById(plan.id()));
       case Query.Occupancy area ->
           new AreaLoad(

@@ -1,5 +1,18 @@
 package com.nightjar.skyway.server.service;
 
+import java.time.Instant;
+import com.nightjar.skyway.model.Archive;
+import com.nightjar.skyway.model.ConfigurationChange;
+import com.nightjar.skyway.model.StateSummary;
+import com.nightjar.skyway.model.ArchivedRange;
+import com.nightjar.skyway.model.RetentionEdit;
+import com.nightjar.skyway.replica.PlanPage;
+import com.nightjar.skyway.replica.PlanFilter;
+import com.nightjar.skyway.model.Replacement;
+import com.nightjar.skyway.model.PlanStubs;
+import com.nightjar.skyway.model.PlanRecord;
+import java.util.stream.Stream;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.api.AppliedSet;
@@ -60,10 +73,10 @@ final class AmendmentChainTest {
                 var handler = (ResponseHandler<ReadResult<PlanState>>) arguments[2];
                 if (arguments[0].equals(new Query.PlanById(flight.getId()))) {
                   handler.onResult(
-                      new ReadResult<>(9, new PlanState(flight, false, cancellation.getId())));
+                      new ReadResult<>(9, new PlanState(flight, cancellation.getId())));
                 } else if (((ReadBound) arguments[1]).position() <= 3) {
                   handler.onResult(
-                      new ReadResult<>(3, new PlanState(cancellation, false, null), true, 0));
+                      new ReadResult<>(3, new PlanState(cancellation, null), true, 0));
                 } else {
                   handler.onError(new RequestException(ErrorCode.UNAVAILABLE, "no majority"));
                 }
@@ -93,8 +106,8 @@ final class AmendmentChainTest {
               if (method.getName().equals("runQuery")) {
                 PlanState state =
                     arguments[0].equals(new Query.PlanById(flight.getId()))
-                        ? new PlanState(flight, false, amendment.getId())
-                        : new PlanState(amendment, false, null);
+                        ? new PlanState(flight, amendment.getId())
+                        : new PlanState(amendment, null);
                 ((ResponseHandler<ReadResult<PlanState>>) arguments[2])
                     .onResult(new ReadResult<>(9, state));
               }
@@ -128,8 +141,8 @@ final class AmendmentChainTest {
                 ((ResponseHandler<ReadResult<PlanState>>) arguments[2])
                     .onResult(
                         arguments[0].equals(new Query.PlanById(flight.getId()))
-                            ? new ReadResult<>(9, new PlanState(flight, false, amendment.getId()))
-                            : new ReadResult<>(4, new PlanState(amendment, false, null)));
+                            ? new ReadResult<>(9, new PlanState(flight, amendment.getId()))
+                            : new ReadResult<>(4, new PlanState(amendment, null)));
               }
               return null;
             });
@@ -169,9 +182,9 @@ final class AmendmentChainTest {
                 var handler = (ResponseHandler<ReadResult<PlanState>>) arguments[2];
                 if (arguments[0].equals(new Query.PlanById(flight.getId()))) {
                   handler.onResult(
-                      new ReadResult<>(9, new PlanState(flight, false, replacement.getId())));
+                      new ReadResult<>(9, new PlanState(flight, replacement.getId())));
                 } else if (((ReadBound) arguments[1]).mode() == ReadBound.Mode.UNORDERED) {
-                  handler.onResult(new ReadResult<>(9, new PlanState(replacement, false, null)));
+                  handler.onResult(new ReadResult<>(9, new PlanState(replacement, null)));
                 } else {
                   handler.onError(new RequestException(ErrorCode.UNAVAILABLE, "no node answers"));
                 }
@@ -233,6 +246,37 @@ final class AmendmentChainTest {
         .isEqualTo(catchesUp ? SECOND_AMENDMENT.getId() : PlanId.REDACTED);
   }
 
+  @Test
+  @SuppressWarnings("unchecked") // Each result has the type argument of its query.
+  void namesArchivedAmendmentWhoseReplacementIsAboveItsHomePartition() {
+    Map<PlanId, PlanRecord> stubById =
+        Map.of(
+            FLIGHT.getId(), PlanStubs.createStub(new PlanRecord(FLIGHT, Replacement.of(FIRST_AMENDMENT))),
+            FIRST_AMENDMENT.getId(), PlanStubs.createStub(new PlanRecord(FIRST_AMENDMENT, Replacement.of(SECOND_AMENDMENT))));
+    RetentionEdit edit = RetentionEdit.of(ArchivedRange.NONE, new ArchivedRange(2, 1, List.of()), StateSummary.EMPTY);
+Configuration configuration = new Configuration(List.of(new Configuration.Version(1, 3, Instant.EPOCH, PlanId.REDACTED, "faa", Archive.CHANGE_REFERENCE, edit)));
+    Object replica =
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {ReplicaService.class},
+            (_, method, arguments) -> {
+              if (!method.getName().equals("runQuery")) {
+                return method.getName().equals("getConfiguration") ? configuration : null;
+              }
+              Object value =
+                  arguments[0] instanceof Query.Listing listing && listing.filter() instanceof PlanFilter.WithStubs(List<PlanId> ids)
+                      ? new PlanPage(Stream.ofNullable(stubById.get(ids.getFirst())).toList(), 4)
+                      : new PlanState(null, null);
+              ((ResponseHandler<ReadResult<Object>>) arguments[2]).onResult(new ReadResult<>(4, value));
+              return null;
+            });
+    var calls = new ReplicaCalls((ReplicaService) replica, TestServer.AIRSPACE, new ReadScheduler(thread, System::nanoTime, () -> 0));
+
+    assertThat(AmendmentChain.followChain(calls, CONTEXT, FLIGHT.getId(), 4))
+        .succeedsWithin(TIMEOUT)
+        .isEqualTo(new AmendmentChain.Result(FIRST_AMENDMENT.getId(), AppliedSet.of(4)));
+  }
+
   /** The home partition of {@link #SECOND_AMENDMENT} is at position 4, and the others are at 9. */
   @SuppressWarnings("unchecked") // Every query reads one plan.
   private ReplicaCalls createLaggingReplica(boolean isStale, boolean catchesUp) {
@@ -248,15 +292,15 @@ final class AmendmentChainTest {
               PlanId id = ((Query.PlanById) arguments[0]).id();
               if (id.equals(FLIGHT.getId())) {
                 handler.onResult(
-                    new ReadResult<>(9, new PlanState(FLIGHT, false, FIRST_AMENDMENT.getId())));
+                    new ReadResult<>(9, new PlanState(FLIGHT, FIRST_AMENDMENT.getId())));
               } else if (id.equals(FIRST_AMENDMENT.getId())) {
                 handler.onResult(
                     new ReadResult<>(
-                        9, new PlanState(FIRST_AMENDMENT, false, SECOND_AMENDMENT.getId())));
+                        9, new PlanState(FIRST_AMENDMENT, SECOND_AMENDMENT.getId())));
               } else if (((ReadBound) arguments[1]).position() <= 4) {
-                handler.onResult(new ReadResult<>(4, new PlanState(null, false, null), isStale, 0));
+                handler.onResult(new ReadResult<>(4, new PlanState(null, null), isStale, 0));
               } else if (catchesUp) {
-                handler.onResult(new ReadResult<>(9, new PlanState(SECOND_AMENDMENT, false, null)));
+                handler.onResult(new ReadResult<>(9, new PlanState(SECOND_AMENDMENT, null)));
               } else {
                 handler.onError(new RequestException(ErrorCode.UNAVAILABLE, "no majority"));
               }

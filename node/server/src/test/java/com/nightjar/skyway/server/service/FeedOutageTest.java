@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.service;
 
+import com.nightjar.skyway.replica.PlanFilter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -216,7 +217,24 @@ class FeedOutageTest {
   }
 
   @Test
-  void endsWhileNodeStaysBehindItsMajority() {
+  void endsInsteadOfRedactingOwnAmendmentThatNoPartitionReturns() {
+    PlanId amendment = savePlan("acme", "\"reservations\": [{\"layers\": [2], %s}], \"replaces\": [\"%s\"]".formatted(formatArea(), flight));
+    String origin = Positions.formatPosition(Positions.ORIGIN);
+    fault =
+        (query, _, handler) -> {
+          boolean isAmendment = query.equals(new Query.PlanById(amendment));
+          if (isAmendment) {
+            handler.onError(UNAVAILABLE);
+          }
+          return isAmendment;
+        };
+    assertThatThrownBy(() -> readPlanEvent(openFeed(Scope.PLANS, origin))).hasCause(UNAVAILABLE);
+
+    fault = (_, _, _) -> false;
+    assertThat(readPlanEvent(openFeed(Scope.PLANS, origin)).plan().replacedBy()).isEqualTo(amendment);
+  }
+
+  @Test void endsWhileNodeStaysBehindItsMajority() {
     FeedService.Subscription feed = openFeed(Scope.PLANS);
     replica.stallListings(/* hasStableMajority= */ false);
 
@@ -274,7 +292,31 @@ class FeedOutageTest {
   }
 
   @Test
-  void sendsProgressDuringSlowReadAndErrorAtStop() {
+  void sendsClosureWithFlightThatAnotherReplicaHasDeferred() {
+    FeedService.Subscription feed = openFeed(Scope.PLANS);
+    fault =
+        (query, bound, handler) -> {
+          if (query instanceof Query.ActivePlans) {
+            handler.onError(UNAVAILABLE);
+            return true;
+          }
+          // An ordered listing waits for the deferred flight, and an unordered one passes it.
+          boolean omitsFlight =
+              query instanceof Query.Listing listing
+                  && listing.filter() instanceof PlanFilter.InArea
+                  && bound.mode() == ReadBound.Mode.UNORDERED;
+          if (omitsFlight) {
+            handler.onResult(new ReadResult<>(bound.position(), new PlanPage(List.of(), bound.position())));
+          }
+          return omitsFlight;
+        };
+    savePlan("faa", "\"constraints\": [{\"type\": \"freeze\", " + formatArea() + "}]");
+    savePlan("acme", "\"reservations\": [{\"layers\": [2], " + formatArea() + "}]");
+
+    assertThat(readPlanEvent(feed).covered()).containsExactly(flight);
+  }
+
+  @Test void sendsProgressDuringSlowReadAndErrorAtStop() {
     FeedService.Subscription feed = openFeed(Scope.PLANS);
     fault = (_, _, _) -> true;
     assertThat(readEvent(feed).type()).isEqualTo(FeedEvent.Type.PROGRESS);

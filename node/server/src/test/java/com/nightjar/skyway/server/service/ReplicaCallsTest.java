@@ -119,7 +119,7 @@ final class ReplicaCallsTest {
     DecidedPlan target =
         new DecidedPlan(
             new EncodedPlan(PLAN.id(), new byte[1 << 20]), 1, Verdict.ADMITTED, Evidence.EMPTY);
-    ReplicaCalls calls = createCalls(_ -> new ReadResult<>(9, new PlanState(target, false, null)));
+    ReplicaCalls calls = createCalls(_ -> new ReadResult<>(9, new PlanState(target, null)));
     BufferBudget budget = new BufferBudget(new ResponseBudget());
 
     assertThatThrownBy(

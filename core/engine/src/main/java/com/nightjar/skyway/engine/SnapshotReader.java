@@ -112,7 +112,14 @@ final class SnapshotReader {
     List<TrackedAttempt> attempts = directory.listUndecidedAttempts(id);
     return attempts.stream().anyMatch(attempt -> attempt.position <= position)
         ? null
-        : new PlanState(null, attempts.stream().filter(TrackedAttempt::isSaved).mapToLong(attempt -> attempt.position).min().orElse(Positions.ORIGIN), null);
+        : new PlanState(
+            null,
+            attempts.stream()
+                .filter(TrackedAttempt::isSaved)
+                .mapToLong(attempt -> attempt.position)
+                .min()
+                .orElse(Positions.ORIGIN),
+            null);
   }
 
   @Nullable List<OccupancyEntry> readOccupancy(CellSet cells, Window window, long position) {

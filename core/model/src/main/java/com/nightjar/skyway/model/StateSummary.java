@@ -74,7 +74,12 @@ public record StateSummary(
 
   /** Returns the summary without {@code subset}. */
   public StateSummary subtractSummary(StateSummary subset) {
-    return new StateSummary(admittedCount - subset.admittedCount, excludedCount - subset.excludedCount, quarantinedCount - subset.quarantinedCount, digestHigh - subset.digestHigh, digestLow - subset.digestLow);
+    return new StateSummary(
+        admittedCount - subset.admittedCount,
+        excludedCount - subset.excludedCount,
+        quarantinedCount - subset.quarantinedCount,
+        digestHigh - subset.digestHigh,
+        digestLow - subset.digestLow);
   }
 
   public String formatDigest() {

@@ -40,7 +40,8 @@ class BinaryCodecTest {
           StateSummary::writeTo,
           StateSummary::readFrom);
     }
-    assertRoundTrip(new PlanState(null, Long.MAX_VALUE, null), PlanState::writeTo, PlanState::readFrom);
+    assertRoundTrip(
+        new PlanState(null, Long.MAX_VALUE, null), PlanState::writeTo, PlanState::readFrom);
     assertRoundTrip(
         new OccupancyEntry(seed, 3, 29_000_000, 7, Long.MAX_VALUE),
         OccupancyEntry::writeTo,

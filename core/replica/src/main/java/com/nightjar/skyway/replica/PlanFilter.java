@@ -75,7 +75,9 @@ public sealed interface PlanFilter {
    * @param operator their operator, or null for any
    */
   record InArea(CellSet cells, Window window, @Nullable String operator) implements PlanFilter {
-    public InArea(CellSet cells, Window window) { this(cells, window, null); }
+    public InArea(CellSet cells, Window window) {
+      this(cells, window, null);
+    }
 
     public boolean isConstrainedBy(Plan plan, Airspace airspace) {
       return plan.constraints().stream()

@@ -35,7 +35,7 @@ final class ClockSynchronizer {
   private long shardCorrectionMicros;
   private long predecessorMicros;
   private boolean isServiceTimeConfirmed;
-private boolean hasFollowedPeers;
+  private boolean hasFollowedPeers;
 
   ClockSynchronizer(
       MemberState member, MemberClock clock, PeerGroup peers, List<StreamReplica> streams) {
@@ -98,7 +98,7 @@ private boolean hasFollowedPeers;
     maxPlausibleOffset = Long.MIN_VALUE;
     if (member.hasRecoveryQuorum) {
       hasFollowedPeers = true;
-followPeers(clock.getNowMicros());
+      followPeers(clock.getNowMicros());
     } else {
       startClocks(clock.getNowMicros());
     }
@@ -118,7 +118,7 @@ followPeers(clock.getNowMicros());
           now + sortAndGetMedian(collectOffsets(isVoter, PeerLink::getSteeredOffsetMicros));
     } else {
       long previousOffset = clock.service.getOffsetMicros();
- int count = collectWallOffsets(link -> link.delay.hasSample());
+      int count = collectWallOffsets(link -> link.delay.hasSample());
       clock.service.setOffset(sortAndGetMedian(count));
 
       long loggedPosition =

@@ -191,7 +191,8 @@ final class QueryChecker {
     }
     DecidedPlan replacement = replacementByTarget.get(id);
     if (state.decided() == null) {
-      return expected.position() > through && (!state.isPending() || expected.position() <= state.pendingPosition());
+      return expected.position() > through
+          && (!state.isPending() || expected.position() <= state.pendingPosition());
     }
     return listOutcomes(List.of(state.decided())).equals(listOutcomes(List.of(expected)))
         && Objects.equals(state.replacedBy(), replacement == null ? null : replacement.getId());

@@ -1,23 +1,21 @@
 package com.nightjar.skyway.simulator;
 
-import com.nightjar.skyway.replica.Acknowledgement;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import com.nightjar.skyway.replica.ReadBound;
-import com.nightjar.skyway.replica.Query;
-import com.nightjar.skyway.replica.PlanFilter;
-import com.nightjar.skyway.model.Window;
-import com.nightjar.skyway.model.Topology;
-import com.nightjar.skyway.model.Reservation;
-import com.nightjar.skyway.model.Positions;
-import com.nightjar.skyway.model.PlanRecord;
-import com.nightjar.skyway.model.PlanId;
-import com.nightjar.skyway.model.Plan;
-import com.nightjar.skyway.model.CellSet;
 import static com.nightjar.skyway.simulator.ScriptedCluster.SECOND_MICROS;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PlanRecord;
+import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.Reservation;
+import com.nightjar.skyway.model.Topology;
+import com.nightjar.skyway.replica.Acknowledgement;
+import com.nightjar.skyway.replica.PlanFilter;
+import com.nightjar.skyway.replica.Query;
+import com.nightjar.skyway.replica.ReadBound;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 /** Reads that ask fewer partitions than store the plans of their answers. */
 final class PartialReadScheduleTest {
@@ -26,7 +24,9 @@ final class PartialReadScheduleTest {
   private final Plan flight = script.createFlight(1, script.getCell(0));
   private final PlanId flightId = script.submitPlan(node, flight).id();
 
-  /** Shard 0 stores the amendment only because of its target, and so never gets the cancellation. */
+  /**
+   * Shard 0 stores the amendment only because of its target, and so never gets the cancellation.
+   */
   @Test
   void listsCancelledAmendmentAsInactiveWithEveryFilter() {
     Acknowledgement amendment = script.submitPlan(node, createAmendment());
@@ -59,20 +59,31 @@ final class PartialReadScheduleTest {
     SimulatedNode laggingNode = script.getNode(1, 2);
     Topology topology = script.cluster.getTopology();
     script.connectShards();
-    script.cluster.getNetwork().setFilter((sender, receiver, _) ->
-        (sender == laggingNode.getIndex() || receiver == laggingNode.getIndex())
-            && topology.getShard(sender) == topology.getShard(receiver));
+    script
+        .cluster
+        .getNetwork()
+        .setFilter((sender, receiver, _) ->
+            (sender == laggingNode.getIndex() || receiver == laggingNode.getIndex())
+                && topology.getShard(sender) == topology.getShard(receiver));
     script.loop.runFor(3 * SECOND_MICROS);
     PlanId amendmentId = script.submitPlan(script.getNode(1, 0), createAmendment()).id();
     script.loop.runFor(3 * SECOND_MICROS);
     var query = new Query.PlanById(amendmentId);
 
     assertThat(script.awaitResult(script.sendQuery(laggingNode, query)).value().decided()).isNull();
-    var copy = script.simulator.getHistory().runQuery(laggingNode, query, new ReadBound(Positions.ORIGIN, ReadBound.Mode.UNORDERED));
+    var copy =
+        script
+            .simulator
+            .getHistory()
+            .runQuery(
+                laggingNode, query, new ReadBound(Positions.ORIGIN, ReadBound.Mode.UNORDERED));
     assertThat(script.awaitResult(copy).value().decided()).isNotNull();
   }
 
   private Plan createAmendment() {
-    return flight.withEffects(List.of(new Reservation(CellSet.of(script.getCell(1)), 1, ScriptedCluster.WINDOW)), List.of(), List.of(flightId));
+    return flight.withEffects(
+        List.of(new Reservation(CellSet.of(script.getCell(1)), 1, ScriptedCluster.WINDOW)),
+        List.of(),
+        List.of(flightId));
   }
 }

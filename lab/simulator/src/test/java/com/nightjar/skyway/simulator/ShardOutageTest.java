@@ -1,6 +1,5 @@
 package com.nightjar.skyway.simulator;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static com.nightjar.skyway.simulator.ScriptedCluster.SECOND_MICROS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,6 +21,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Shard 1 has no majority, while a plan that crosses into it is undecided in shard 0. */
 final class ShardOutageTest {
@@ -80,7 +80,10 @@ final class ShardOutageTest {
     ScriptedCluster diverging = new ScriptedCluster(3, 2, 1, PlantedBug.CORRUPT_VERDICT);
     SimulatedNode correctNode = diverging.getNode(0, 1);
     startOutage(diverging, true);
-    diverging.submitPlan(correctNode, diverging.createPlan(1, List.of(new Reservation(CellSet.of(cell), 1, OTHER_WINDOW)), List.of()));
+    diverging.submitPlan(
+        correctNode,
+        diverging.createPlan(
+            1, List.of(new Reservation(CellSet.of(cell), 1, OTHER_WINDOW)), List.of()));
     for (int step = 0; step < 20; step++) {
       if (hasFurtherDeferrals) {
         diverging.sendPlan(correctNode, diverging.createFlight(2, cell));
@@ -89,10 +92,13 @@ final class ShardOutageTest {
     }
 
     assertThat(diverging.getNode(0, 0).getProcess().getStatus().detail()).startsWith("diverged");
-    assertThat(diverging.cluster.listGroup(correctNode)).map(SimulatedNode::isServing).containsExactly(false, true, true);
+    assertThat(diverging.cluster.listGroup(correctNode))
+        .map(SimulatedNode::isServing)
+        .containsExactly(false, true, true);
   }
 
-  @Test void refusesExpiredPlanUnlessItsOwnAttemptIsDeferred() {
+  @Test
+  void refusesExpiredPlanUnlessItsOwnAttemptIsDeferred() {
     startOutage(true);
     Plan dependent = script.createFlight(2, cell);
     assertThat(script.awaitResult(script.sendPlan(node, dependent)).verdict()).isNull();
@@ -161,10 +167,17 @@ final class ShardOutageTest {
         .setFilter((_, _, category) ->
             category == MessageCategory.WORKER
                 || (category == MessageCategory.PROPOSAL && !isPartCommitted));
-    script.sendPlan(script.getNode(0, 0), script.createFlight(2, script.getCell(0), script.getCell(1)));
-script.loop.runFor(SECOND_MICROS / 4); for (int region = 0; region < 3; region++) { script.getNode(1, region).crashNode(); } script.loop.runFor(SECOND_MICROS / 4); script.cluster.getNetwork().setFilter((_, _, _) -> false); }
+    script.sendPlan(
+        script.getNode(0, 0), script.createFlight(2, script.getCell(0), script.getCell(1)));
+    script.loop.runFor(SECOND_MICROS / 4);
+    for (int region = 0; region < 3; region++) {
+      script.getNode(1, region).crashNode();
+    }
+    script.loop.runFor(SECOND_MICROS / 4);
+    script.cluster.getNetwork().setFilter((_, _, _) -> false);
+  }
 
-private void checkIndependentPlan(SimulatedNode receiver, long expectedUnits) {
+  private void checkIndependentPlan(SimulatedNode receiver, long expectedUnits) {
     Reservation reservation = new Reservation(CellSet.of(cell), 1, OTHER_WINDOW);
     Acknowledgement answer =
         script.submitPlan(receiver, script.createPlan(1, List.of(reservation), List.of()));

@@ -1,8 +1,8 @@
 package com.nightjar.skyway.simulator;
 
-import static org.assertj.core.api.Assertions.within;
 import static com.nightjar.skyway.simulator.ScriptedCluster.SECOND_MICROS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Status;
@@ -69,7 +69,6 @@ final class SuspensionScheduleTest {
     script.checkPromises();
   }
 
-
   /** Seed 7102953 of 0.3.0: the median of two wall clocks, without a quorum, was the slow one. */
   @Test
   void keepsServiceTimeWhileItRecoversBesideOneSlowClock() {
@@ -80,7 +79,11 @@ final class SuspensionScheduleTest {
     thirdNode.crashNode();
     node.crashNode();
     startAndAttestNode(node);
-    script.cluster.getNetwork().setFilter((sender, receiver, _) -> sender == node.getIndex() || receiver == node.getIndex());
+    script
+        .cluster
+        .getNetwork()
+        .setFilter(
+            (sender, receiver, _) -> sender == node.getIndex() || receiver == node.getIndex());
     startAndAttestNode(thirdNode);
     script.cluster.getNodes().forEach(peer -> peer.reportRefusedConnection(node.getIndex()));
     script.loop.runFor(3 * SECOND_MICROS);

@@ -1,9 +1,7 @@
 package com.nightjar.skyway.replica.coordinator;
 
-import java.util.function.Consumer;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanState;
-import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadBound;
@@ -11,7 +9,7 @@ import com.nightjar.skyway.replica.ReadResult;
 import com.nightjar.skyway.replica.ResponseHandler;
 import com.nightjar.skyway.replica.ResponseHandlers;
 import com.nightjar.skyway.replica.message.PartitionRequest;
-import java.util.Optional;
+import java.util.function.Consumer;
 
 /**
  * Reads a decided plan from its home partition or, if that fails, from any other that it touches.
@@ -27,8 +25,12 @@ final class PlanCopyFinder {
 
   /** The state may lack the plan's replacement. */
   void findPlan(PlanId id, ResponseHandler<ReadResult<PlanState>> handler) {
-    calls.callPartition(shardMap.getHomePartition(id), createRead(id),
-        ResponseHandlers.createHandler(handler::onResult, error -> findCopy(id, handler::onResult, () -> handler.onError(error))));
+    calls.callPartition(
+        shardMap.getHomePartition(id),
+        createRead(id),
+        ResponseHandlers.createHandler(
+            handler::onResult,
+            error -> findCopy(id, handler::onResult, () -> handler.onError(error))));
   }
 
   /** Like {@link #findPlan}, but it also reads a copy if the home partition lags behind it. */

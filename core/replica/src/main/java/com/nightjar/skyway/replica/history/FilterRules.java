@@ -42,7 +42,8 @@ public final class FilterRules {
                   .equals(label.reference());
       case PlanFilter.InArea area ->
           verdict.status() == Status.ADMITTED
-              && (area.operator() == null || hasOperator(plan, area.operator())) && touchesArea(plan.plan().decodePlan(), area, airspace);
+              && (area.operator() == null || hasOperator(plan, area.operator()))
+              && touchesArea(plan.plan().decodePlan(), area, airspace);
       case PlanFilter.OnCorridors corridors ->
           verdict.status() == Status.ADMITTED
               && corridors.isConstrainedBy(plan.plan().decodePlan());

@@ -138,7 +138,6 @@ public final class HistoryReader {
     Replacement replacement =
         plan == null ? null : store.findReplacements(List.of(plan)).get(plan.position());
     return new PlanState(
-        plan,
-        replacement == null || replacement.position() > position ? null : replacement.id());
+        plan, replacement == null || replacement.position() > position ? null : replacement.id());
   }
 }

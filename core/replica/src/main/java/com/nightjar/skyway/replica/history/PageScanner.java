@@ -1,7 +1,5 @@
 package com.nightjar.skyway.replica.history;
 
-import java.util.Arrays;
-import com.nightjar.skyway.model.Zones;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.ArchivedRange;
 import com.nightjar.skyway.model.DecidedPlan;
@@ -168,16 +166,24 @@ final class PageScanner {
    */
   private boolean mayListPlan(PlanFilter filter, DecidedPlan plan) {
     return switch (filter) {
-      
+
       // These ask the home partition of every plan that they select.
-      case PlanFilter.ByLabel _, PlanFilter.ByFields _, PlanFilter.ByIds _, PlanFilter.WithStubs _ -> isHomePlan(plan.getId());
+      case PlanFilter.ByLabel _,
+          PlanFilter.ByFields _,
+          PlanFilter.ByIds _,
+          PlanFilter.WithStubs _ ->
+          isHomePlan(plan.getId());
       // These ask every partition, or that of a zone which the plan reserves or constrains.
-      case PlanFilter.Notices _, PlanFilter.EndingAfter _, PlanFilter.InArea _, PlanFilter.OnCorridors _, PlanFilter.AtPositions _ -> true;
+      case PlanFilter.Notices _,
+          PlanFilter.EndingAfter _,
+          PlanFilter.InArea _,
+          PlanFilter.OnCorridors _,
+          PlanFilter.AtPositions _ ->
+          true;
       // An excluded plan has no replacement.
       case PlanFilter.ByInactiveTarget _ -> true;
     };
   }
-
 
   private boolean isHomePlan(PlanId id) {
     return shardMap.getHomePartition(id) == partition;
@@ -186,7 +192,6 @@ final class PageScanner {
   private final class Collector {
     private final Query.Listing listing;
     private final List<DecidedPlan> plans = new ArrayList<>();
-
 
     private long completeThrough;
     private int candidateCount;
@@ -203,7 +208,8 @@ final class PageScanner {
         deadlineMicros = clock.getAsLong() + MAX_MATCHING_MICROS;
       }
       byteCount += plan.estimateBytes();
-      if (mayListPlan(listing.filter(), plan) && FilterRules.matchesPlan(listing.filter(), plan, airspace)) {
+      if (mayListPlan(listing.filter(), plan)
+          && FilterRules.matchesPlan(listing.filter(), plan, airspace)) {
         plans.add(plan);
       }
       boolean hasCapacity =

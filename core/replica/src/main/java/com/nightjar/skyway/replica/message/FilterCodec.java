@@ -7,7 +7,6 @@ import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Window;
-import com.nightjar.skyway.model.Zones;
 import com.nightjar.skyway.replica.PlanFilter;
 import java.util.List;
 
@@ -38,13 +37,11 @@ final class FilterCodec {
               .writeOptional(fields.flightWindow(), FilterCodec::writeWindow)
               .writeOptional(fields.filingWindow(), FilterCodec::writeWindow);
       case PlanFilter.ByLabel label ->
-          writer
-              .writeVarint(BY_LABEL)
-              .writeString(label.operator())
-              .writeString(label.reference())
-              ;
-      case PlanFilter.InArea area ->
-          { writeArea(area.cells(), area.window(), writer.writeVarint(IN_AREA)); writer.writeOptional(area.operator(), (operator, _) -> writer.writeString(operator)); }
+          writer.writeVarint(BY_LABEL).writeString(label.operator()).writeString(label.reference());
+      case PlanFilter.InArea area -> {
+        writeArea(area.cells(), area.window(), writer.writeVarint(IN_AREA));
+        writer.writeOptional(area.operator(), (operator, _) -> writer.writeString(operator));
+      }
       case PlanFilter.OnCorridors names ->
           writeWindow(
               names.window(),
@@ -78,11 +75,10 @@ final class FilterCodec {
               reader.readOptional(_ -> reader.readElement(STATUSES)),
               reader.readOptional(FilterCodec::readWindow),
               reader.readOptional(FilterCodec::readWindow));
-      case BY_LABEL ->
-          new PlanFilter.ByLabel(
-              reader.readString(),
-              reader.readString());
-      case IN_AREA -> new PlanFilter.InArea(readCells(reader), readWindow(reader), reader.readOptional(BinaryReader::readString));
+      case BY_LABEL -> new PlanFilter.ByLabel(reader.readString(), reader.readString());
+      case IN_AREA ->
+          new PlanFilter.InArea(
+              readCells(reader), readWindow(reader), reader.readOptional(BinaryReader::readString));
       case ON_CORRIDORS ->
           new PlanFilter.OnCorridors(reader.readList(BinaryReader::readString), readWindow(reader));
       case ENDING_AFTER -> new PlanFilter.EndingAfter(reader.readLong());

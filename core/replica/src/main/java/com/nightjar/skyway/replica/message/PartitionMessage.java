@@ -30,7 +30,12 @@ public sealed interface PartitionMessage extends WireMessage
               new MessageCodec.Type<>(ConditionalVote.class, ConditionalVote::readFrom),
               new MessageCodec.Type<>(
                   Digest.class,
-                  reader -> new Digest(reader.readLong(), reader.readLong(), reader.readList(BinaryReader::readLong), StateSummary.readFrom(reader))),
+                  reader ->
+                      new Digest(
+                          reader.readLong(),
+                          reader.readLong(),
+                          reader.readList(BinaryReader::readLong),
+                          StateSummary.readFrom(reader))),
               new MessageCodec.Type<>(
                   SnapshotRequest.class, reader -> new SnapshotRequest(reader.readLong())),
               new MessageCodec.Type<>(
@@ -47,11 +52,15 @@ public sealed interface PartitionMessage extends WireMessage
                   ChunkAcknowledgement.class, _ -> new ChunkAcknowledgement())));
 
   /** The summary of the plans in (after, position], apart from the sender's undecided attempts. */
-  record Digest(long after, long position, List<Long> undecidedPositions, StateSummary summary) implements PartitionMessage {
+  record Digest(long after, long position, List<Long> undecidedPositions, StateSummary summary)
+      implements PartitionMessage {
     @Override
     public void writeTo(BinaryWriter writer) {
-      writer.writeLong(after).writeLong(position).writeList(undecidedPositions, (undecided, _) -> writer.writeLong(undecided));
-summary.writeTo(writer);
+      writer
+          .writeLong(after)
+          .writeLong(position)
+          .writeList(undecidedPositions, (undecided, _) -> writer.writeLong(undecided));
+      summary.writeTo(writer);
     }
   }
 

@@ -1,9 +1,5 @@
 package com.nightjar.skyway.replica.partition;
 
-import com.nightjar.skyway.storage.DeferredAttempt;
-import java.util.stream.StreamSupport;
-import java.util.stream.LongStream;
-import java.util.List;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.StateSummary;
 import com.nightjar.skyway.replica.ReplicaConfig;
@@ -11,14 +7,20 @@ import com.nightjar.skyway.replica.message.PartitionMessage;
 import com.nightjar.skyway.replica.peer.Outbox;
 import com.nightjar.skyway.replica.status.Counter;
 import com.nightjar.skyway.replica.status.Counters;
+import com.nightjar.skyway.storage.DeferredAttempt;
 import com.nightjar.skyway.storage.PlanStore;
 import java.util.BitSet;
+import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
+import java.util.stream.StreamSupport;
 
 /**
  * Compares digests with the shard group at common positions, and stops a node that has diverged.
  *
- * <p>Two digests of a range are comparable if both nodes lack the verdicts of the same attempts in it. While another shard is down, they can differ in that for long. So a report covers the last interval, and before that only the positions above every undecided attempt.
+ * <p>Two digests of a range are comparable if both nodes lack the verdicts of the same attempts in
+ * it. While another shard is down, they can differ in that for long. So a report covers the last
+ * interval, and before that only the positions above every undecided attempt.
  */
 final class DigestMonitor {
   /** Every node reports at each multiple of this position. */
@@ -34,7 +36,8 @@ final class DigestMonitor {
       new TreeMap<>();
   private final BitSet differingRegions = new BitSet();
   private PartitionMessage.Digest ownReport =
-      new PartitionMessage.Digest(Positions.ORIGIN, Positions.ORIGIN, List.of(), StateSummary.EMPTY);
+      new PartitionMessage.Digest(
+          Positions.ORIGIN, Positions.ORIGIN, List.of(), StateSummary.EMPTY);
 
   DigestMonitor(
       ReplicaConfig config,
@@ -58,7 +61,12 @@ final class DigestMonitor {
   void advanceThrough(long appendPosition) {
     long position = appendPosition - appendPosition % INTERVAL;
     if (position > ownReport.position() && position >= store.getBase().range().through()) {
-      ownReport = createReport(streamUndecidedPositions(Positions.ORIGIN, position - INTERVAL).max().orElse(Positions.ORIGIN), position);
+      ownReport =
+          createReport(
+              streamUndecidedPositions(Positions.ORIGIN, position - INTERVAL)
+                  .max()
+                  .orElse(Positions.ORIGIN),
+              position);
       outbox.sendToReplicas(partition, ownReport);
     }
     if (!uncheckedReportsByRegion.isEmpty()) {
@@ -82,7 +90,9 @@ final class DigestMonitor {
       return true;
     }
     PartitionMessage.Digest expected =
-        report.after() == ownReport.after() && report.position() == ownReport.position() && report.undecidedPositions().equals(ownReport.undecidedPositions())
+        report.after() == ownReport.after()
+                && report.position() == ownReport.position()
+                && report.undecidedPositions().equals(ownReport.undecidedPositions())
             ? ownReport
             : createReport(report.after(), report.position());
     if (!expected.undecidedPositions().equals(report.undecidedPositions())) {
@@ -96,7 +106,8 @@ final class DigestMonitor {
         && !health.hasFailed()) {
       String reason =
           "diverged: digest %s at position %s differs from a majority of regions; keep the data directory, and start the node with a new one"
-              .formatted(expected.summary().formatDigest(), Positions.formatPosition(report.position()));
+              .formatted(
+                  expected.summary().formatDigest(), Positions.formatPosition(report.position()));
       store.markDiverged(reason);
       health.stopServing(reason);
     }
@@ -108,14 +119,16 @@ final class DigestMonitor {
         after,
         position,
         streamUndecidedPositions(after, position).boxed().toList(),
-        store.getSummary(position).subtractSummary(after == Positions.ORIGIN ? StateSummary.EMPTY : store.getSummary(after)));
+        store
+            .getSummary(position)
+            .subtractSummary(
+                after == Positions.ORIGIN ? StateSummary.EMPTY : store.getSummary(after)));
   }
 
-  
   private LongStream streamUndecidedPositions(long after, long through) {
-    return StreamSupport.stream(store.getDeferredAttempts().listAttemptsAbove(after).spliterator(), false)
+    return StreamSupport.stream(
+            store.getDeferredAttempts().listAttemptsAbove(after).spliterator(), false)
         .mapToLong(DeferredAttempt::position)
-        .takeWhile(position -> position <= through)
-        ;
+        .takeWhile(position -> position <= through);
   }
 }

@@ -132,7 +132,9 @@ final class CoordinatorTest implements NodeEnvironment, PartitionService {
 
   @Test
   void pollsTargetBehindDeferredAttemptByTimerUntilTimeout() {
-    answerRead = read -> new ReadResult<>(read.bound().position(), new PlanState(null, Long.MAX_VALUE, null));
+    answerRead =
+        read ->
+            new ReadResult<>(read.bound().position(), new PlanState(null, Long.MAX_VALUE, null));
 
     submitPlan(createCancellation("acme", List.of(createFlight("acme", "a", CellSet.of(CELL)))), 0);
     runSteps(6000, 1000);
@@ -274,8 +276,7 @@ final class CoordinatorTest implements NodeEnvironment, PartitionService {
                 config.shardMap().getPartition(Zones.getCellZone(other)) != failedPartition)
             .findFirst()
             .orElseThrow();
-    answerRead =
-        read -> new ReadResult<>(read.bound().position(), new PlanState(flight, null));
+    answerRead = read -> new ReadResult<>(read.bound().position(), new PlanState(flight, null));
 
     submitPlan(
         Contingencies.createDeclaration(
@@ -403,8 +404,7 @@ final class CoordinatorTest implements NodeEnvironment, PartitionService {
   private void answerLookups(List<DecidedPlan> plans) {
     Map<Query<?>, DecidedPlan> planByQuery = new HashMap<>();
     plans.forEach(plan -> planByQuery.put(new Query.PlanById(plan.getId()), plan));
-    answerRead =
-        read -> new ReadResult<>(1, new PlanState(planByQuery.get(read.query()), null));
+    answerRead = read -> new ReadResult<>(1, new PlanState(planByQuery.get(read.query()), null));
   }
 
   private void runSteps(int stepCount, long stepMicros) {

@@ -1,7 +1,5 @@
 package com.nightjar.skyway.server.service;
 
-import com.nightjar.skyway.model.Replacement;
-import java.util.Optional;
 import com.nightjar.skyway.api.AppliedSet;
 import com.nightjar.skyway.api.ConflictAnswer;
 import com.nightjar.skyway.api.Consistency;
@@ -14,7 +12,7 @@ import com.nightjar.skyway.model.PlanState;
 import com.nightjar.skyway.model.PlanStubs;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.PreemptionPlans;
-import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.Replacement;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadBound;
@@ -22,6 +20,7 @@ import com.nightjar.skyway.replica.ReadResult;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -126,8 +125,13 @@ final class AmendmentChain {
     // A replacement is permanent, and so is a cancellation, so only another end of the chain waits
     // for the bound.
     return RemovedPlans.recoverFrom(
- ErrorCode.UNAVAILABLE, readPlan(query, ReadBound.NONE), error -> readCopy(query).thenApply(copy -> copy.orElseThrow(() -> error)))
- .thenCompose(result -> result.value().decided() == null && acceptsLocalState() ? readCopy(query).thenApply(copy -> copy.orElse(result)) : CompletableFuture.completedFuture(result))
+            ErrorCode.UNAVAILABLE,
+            readPlan(query, ReadBound.NONE),
+            error -> readCopy(query).thenApply(copy -> copy.orElseThrow(() -> error)))
+        .thenCompose(result ->
+            result.value().decided() == null && acceptsLocalState()
+                ? readCopy(query).thenApply(copy -> copy.orElse(result))
+                : CompletableFuture.completedFuture(result))
         .thenCompose(result ->
             needsBound(result) ? readPlan(query, bound) : CompletableFuture.completedFuture(result))
         // The answer to a resubmission names the first replacement, which may be above the bound.
@@ -135,7 +139,6 @@ final class AmendmentChain {
             length == 2 && isReplacementAbove(result)
                 ? readPlan(query, ReadBound.ofSession(maxReplacementPosition))
                 : CompletableFuture.completedFuture(result))
-        
         .thenApply(result -> {
           boolean continues = visitPlan(result);
           context.requireCurrent(result.isStale() && current != null);
@@ -154,7 +157,8 @@ final class AmendmentChain {
             return Optional.empty();
           }
           return isActive(result.value()) && continuesFlight(decided)
-              ? Optional.of(new ReadResult<>(decided.position(), result.value())).filter(_ -> acceptsLocalState())
+              ? Optional.of(new ReadResult<>(decided.position(), result.value()))
+                  .filter(_ -> acceptsLocalState())
               : Optional.of(result);
         });
   }
@@ -164,7 +168,8 @@ final class AmendmentChain {
     return context.consistency() == Consistency.LOCAL && previous != null;
   }
 
-  private CompletableFuture<ReadResult<PlanState>> readPlan(Query.PlanById query, ReadBound readBound) {
+  private CompletableFuture<ReadResult<PlanState>> readPlan(
+      Query.PlanById query, ReadBound readBound) {
     return runQuery(query, readBound).thenCompose(result -> addStub(query.id(), result));
   }
 
@@ -175,11 +180,16 @@ final class AmendmentChain {
         .thenApply(stubs ->
             stubs.get(id) instanceof PlanRecord stub
                 ? new ReadResult<>(
-                    stub.replacement() instanceof Replacement replacement ? replacement.position() : result.through(), new PlanState(stub.decided(), stub.getReplacedBy()))
+                    stub.replacement() instanceof Replacement replacement
+                        ? replacement.position()
+                        : result.through(),
+                    new PlanState(stub.decided(), stub.getReplacedBy()))
                 : result);
   }
 
-  private CompletableFuture<ReadResult<PlanState>> runQuery(Query.PlanById query, ReadBound readBound) { if (length > 2) {
+  private CompletableFuture<ReadResult<PlanState>> runQuery(
+      Query.PlanById query, ReadBound readBound) {
+    if (length > 2) {
       return replica.runStep(context, query, readBound, /* isContinuation= */ true);
     }
     CompletableFuture<ReadResult<PlanState>> result = replica.runQuery(context, query, readBound);
@@ -190,20 +200,24 @@ final class AmendmentChain {
   /** Returns whether {@code result} may be different at the bound. */
   private boolean needsBound(ReadResult<PlanState> result) {
     DecidedPlan decided = result.value().decided();
-boolean isLocal = acceptsLocalState() && decided != null;
+    boolean isLocal = acceptsLocalState() && decided != null;
     return (decided == null || (isActive(result.value()) && continuesFlight(decided)))
         && (!isLocal || result.through() < context.session());
   }
 
   /**
    * Returns whether the replacement of {@link #previous} is above the position of {@code result},
-   * which its home partition gave. A stub has that replacement's exact position. A plan in the archived range that is still stored has only an upper bound, and 0.2.0 may have archived its replacement without a stub.
+   * which its home partition gave. A stub has that replacement's exact position. A plan in the
+   * archived range that is still stored has only an upper bound, and 0.2.0 may have archived its
+   * replacement without a stub.
    */
   private boolean isReplacementAbove(ReadResult<PlanState> result) {
     return previous != null
         && result.value().decided() == null
         && result.through() < maxReplacementPosition
-        && (PlanStubs.isStub(previous) || previous.position() > replica.getArchive().stubsAfter() || !replica.getArchivedRange().isRemoved(previous.position()));
+        && (PlanStubs.isStub(previous)
+            || previous.position() > replica.getArchive().stubsAfter()
+            || !replica.getArchivedRange().isRemoved(previous.position()));
   }
 
   private boolean continuesFlight(DecidedPlan decided) {

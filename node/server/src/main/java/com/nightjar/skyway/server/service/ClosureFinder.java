@@ -179,23 +179,31 @@ final class ClosureFinder {
   }
 
   /**
-   * Reads the stores at one position from {@code position} on. An unordered read would omit a flight
-   * that the answering replica has deferred, so only early events use one: the feed reads their
-   * closures again in order. A subscriber's own page never waits for another operator's flight.
+   * Reads the stores at one position from {@code position} on. An unordered read would omit a
+   * flight that the answering replica has deferred, so only early events use one: the feed reads
+   * their closures again in order. A subscriber's own page never waits for another operator's
+   * flight.
    */
   private CompletableFuture<Boolean> scanStoredPlans(
       RequestContext context,
       Constraint.CellConstraint closure,
       long position,
       Predicate<PlanRecord> visitor) {
-    PlanFilter filter = new PlanFilter.InArea(closure.cells(), closure.window(), context.caller().mayReadAll() ? null : context.caller().operator());
-    Query.Listing listing = new Query.Listing(filter, Positions.ORIGIN, Long.MAX_VALUE, ReplicaCalls.STEP_PLAN_COUNT);
+    PlanFilter filter =
+        new PlanFilter.InArea(
+            closure.cells(),
+            closure.window(),
+            context.caller().mayReadAll() ? null : context.caller().operator());
+    Query.Listing listing =
+        new Query.Listing(filter, Positions.ORIGIN, Long.MAX_VALUE, ReplicaCalls.STEP_PLAN_COUNT);
     if (toleratesOutage) {
-      return replica.scanListing(context, listing, new ReadBound(Positions.ORIGIN, ReadBound.Mode.UNORDERED), visitor);
+      return replica.scanListing(
+          context, listing, new ReadBound(Positions.ORIGIN, ReadBound.Mode.UNORDERED), visitor);
     }
     return replica
         .awaitPosition(context, filter, Positions.ORIGIN, ReadBound.ofSession(position))
-        .thenCompose(start -> replica.scanListing(context, listing, ReadBound.ofExact(start.through()), visitor));
+        .thenCompose(start ->
+            replica.scanListing(context, listing, ReadBound.ofExact(start.through()), visitor));
   }
 
   private long countPairs(Constraint.CellConstraint closure) {

@@ -1,11 +1,9 @@
 package com.nightjar.skyway.server.service;
 
-import java.util.function.Function;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
-import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Evidence;
 import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.model.Plan;
@@ -24,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -82,14 +81,14 @@ final class Disclosure {
             new MappedList<>(records, record -> redactRecord(context.caller(), record, isVisible)));
   }
 
-
   /** Yields {@code replacedBy}, or {@link PlanId#REDACTED} if that is another operator's flight. */
   CompletableFuture<@Nullable PlanId> redactReplacement(
       RequestContext context, @Nullable PlanId replacedBy) {
     if (replacedBy == null || context.caller().mayReadAll()) {
-      return CompletableFuture.<@Nullable PlanId>completedFuture(replacedBy); }
-List<PlanId> ids = List.of(replacedBy);
-ReadBound bound = new ReadBound(Positions.ORIGIN, ReadBound.Mode.LATEST);
+      return CompletableFuture.<@Nullable PlanId>completedFuture(replacedBy);
+    }
+    List<PlanId> ids = List.of(replacedBy);
+    ReadBound bound = new ReadBound(Positions.ORIGIN, ReadBound.Mode.LATEST);
     return findVisibleIds(
             context, ids, visitor -> replica.visitReplacements(context, ids, bound, visitor))
         .<@Nullable PlanId>thenApply(
@@ -108,9 +107,11 @@ ReadBound bound = new ReadBound(Positions.ORIGIN, ReadBound.Mode.LATEST);
       return CompletableFuture.completedFuture(_ -> false);
     }
     List<PlanId> ids = replacements.stream().map(Replacement::id).distinct().toList();
-ReadBound bound = ReadBound.ofSession(
+    ReadBound bound =
+        ReadBound.ofSession(
             replacements.stream().mapToLong(Replacement::position).max().orElseThrow());
-return findVisibleIds(context, ids, visitor -> replica.visitReplacements(context, ids, bound, visitor));
+    return findVisibleIds(
+        context, ids, visitor -> replica.visitReplacements(context, ids, bound, visitor));
   }
 
   private CompletableFuture<Predicate<PlanId>> findVisibleMembers(
@@ -125,11 +126,18 @@ return findVisibleIds(context, ids, visitor -> replica.visitReplacements(context
             .flatMap(conflict -> conflict.core().stream())
             .distinct()
             .toList();
-    return findVisibleIds(context, ids, visitor -> replica.visitDecidedPlans(context, ids, ReadBound.ofSession(position), /* isContinuation= */ true, visitor));
+    return findVisibleIds(
+        context,
+        ids,
+        visitor ->
+            replica.visitDecidedPlans(
+                context, ids, ReadBound.ofSession(position), /* isContinuation= */ true, visitor));
   }
 
   private CompletableFuture<Predicate<PlanId>> findVisibleIds(
-      RequestContext context, List<PlanId> ids, Function<Consumer<DecidedPlan>, CompletableFuture<?>> visitPlans) {
+      RequestContext context,
+      List<PlanId> ids,
+      Function<Consumer<DecidedPlan>, CompletableFuture<?>> visitPlans) {
     Set<PlanId> visibleIds = ConcurrentHashMap.newKeySet();
     Set<PlanId> missingIds = ConcurrentHashMap.newKeySet();
     missingIds.addAll(ids);
@@ -140,8 +148,10 @@ return findVisibleIds(context, ids, visitor -> replica.visitReplacements(context
             visibleIds.add(member.getId());
           }
         };
-    return visitPlans.apply(visitor)
- .thenCompose(_ -> RemovedPlans.readStubs(replica, context, List.copyOf(missingIds))) .thenAccept(stubs -> stubs.values().forEach(stub -> visitor.accept(stub.decided())))
+    return visitPlans
+        .apply(visitor)
+        .thenCompose(_ -> RemovedPlans.readStubs(replica, context, List.copyOf(missingIds)))
+        .thenAccept(stubs -> stubs.values().forEach(stub -> visitor.accept(stub.decided())))
         .thenApply(_ -> visibleIds::contains);
   }
 

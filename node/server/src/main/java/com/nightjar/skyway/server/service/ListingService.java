@@ -128,8 +128,7 @@ public final class ListingService {
       boolean includesPlan) {
     context.caller().authorizeListing(operator);
     return readPage(
-        createListing(
-            new PlanFilter.ByLabel(operator, reference), page.omitArchived(true)),
+        createListing(new PlanFilter.ByLabel(operator, reference), page.omitArchived(true)),
         new Page(
             context,
             page.limit(),

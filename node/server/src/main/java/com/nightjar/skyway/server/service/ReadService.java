@@ -219,7 +219,9 @@ public final class ReadService {
                       Map.of(
                           target,
                           new PlanState(
-                              result.value().decided(), result.value().pendingPosition(), replacedBy))));
+                              result.value().decided(),
+                              result.value().pendingPosition(),
+                              replacedBy))));
     }
     Map<PlanId, PlanState> stateById = new ConcurrentHashMap<>();
     AtomicLong byteCount = new AtomicLong();
@@ -244,7 +246,8 @@ public final class ReadService {
       if (!result.value().isPending()) {
         throw new UnknownPlanException(describeUnknownPlan(id), appliedSet);
       }
-      String session = Positions.formatPosition(Math.max(context.session(), result.value().pendingPosition()));
+      String session =
+          Positions.formatPosition(Math.max(context.session(), result.value().pendingPosition()));
       PlanAnswer pending =
           new PlanAnswer(
               id,

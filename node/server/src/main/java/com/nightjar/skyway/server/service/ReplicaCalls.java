@@ -361,15 +361,19 @@ final class ReplicaCalls {
   }
 
   /**
-   * Visits the plans that a read has named as replacements. The partition that named one stores it, so a home partition that lags is awaited only if that has failed too.
+   * Visits the plans that a read has named as replacements. The partition that named one stores it,
+   * so a home partition that lags is awaited only if that has failed too.
    */
-  CompletableFuture<?> visitReplacements(RequestContext context, List<PlanId> ids, ReadBound bound, Consumer<DecidedPlan> visitor) {
+  CompletableFuture<?> visitReplacements(
+      RequestContext context, List<PlanId> ids, ReadBound bound, Consumer<DecidedPlan> visitor) {
     Set<PlanId> missingIds = ConcurrentHashMap.newKeySet();
     missingIds.addAll(ids);
     Consumer<DecidedPlan> visitMissing = visitor.andThen(plan -> missingIds.remove(plan.getId()));
     return visitDecidedPlans(context, ids, ReadBound.NONE, /* isContinuation= */ true, visitMissing)
         .thenCompose(_ -> lookUpCopies(context, List.copyOf(missingIds), visitMissing))
-        .thenCompose(_ -> lookUpPlans(context, List.copyOf(missingIds), bound, /* isContinuation= */ true, visitor));
+        .thenCompose(_ ->
+            lookUpPlans(
+                context, List.copyOf(missingIds), bound, /* isContinuation= */ true, visitor));
   }
 
   /** Visits each plan that any partition has, since a home partition fails or lags. */

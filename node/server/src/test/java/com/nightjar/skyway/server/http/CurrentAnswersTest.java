@@ -62,7 +62,8 @@ final class CurrentAnswersTest {
 
   @Test
   void coversPendingPlanWithSessionOfItsRead() throws Exception {
-    PlanId id = PlanCodec.encodePlan(TestServer.createFlight("acme", "b", 1), TestServer.AIRSPACE).id();
+    PlanId id =
+        PlanCodec.encodePlan(TestServer.createFlight("acme", "b", 1), TestServer.AIRSPACE).id();
     long position = Positions.parsePosition("session", client.submitPlan(FLIGHT).session()) + 1000;
     server.getReplica().addPendingPlan(id, position);
 
@@ -71,7 +72,8 @@ final class CurrentAnswersTest {
     assertThat(response.body()).contains("\"session\":\"" + Positions.formatPosition(position));
   }
 
-  @Test void readsCurrentAmendmentAtSession() throws Exception {
+  @Test
+  void readsCurrentAmendmentAtSession() throws Exception {
     PlanId id = client.submitPlan(FLIGHT).id();
     String session = client.submitPlan(createAmendment(id)).session();
 

@@ -129,7 +129,8 @@ final class ReplacementAccessTest {
     try (TestClient.Feed feed = acme.openFeed("?after=0000000000000000")) {
       assertThat(feed.readPlanEvent().plan().replacedBy()).isEqualTo(amendmentId);
     }
-    PlanAnswer answer = acme.sendGet("/v1/plans/" + id + "?consistency=local").parseSuccess(PlanAnswer.class);
+    PlanAnswer answer =
+        acme.sendGet("/v1/plans/" + id + "?consistency=local").parseSuccess(PlanAnswer.class);
     assertThat(answer.replacedBy()).isEqualTo(amendmentId);
     assertThat(answer.current()).isEqualTo(amendmentId);
     acme.sendGet("/v1/plans/" + id).assertError(503, "no majority");
@@ -198,11 +199,12 @@ final class ReplacementAccessTest {
     server
         .getReplica()
         .interceptQueries((query, bound) -> {
-          if (query.equals(new Query.PlanById(amendmentId)) && !(hasCopy && bound.mode() == ReadBound.Mode.UNORDERED)) {
+          if (query.equals(new Query.PlanById(amendmentId))
+              && !(hasCopy && bound.mode() == ReadBound.Mode.UNORDERED)) {
             throw new RequestException(ErrorCode.UNAVAILABLE, "no majority");
           }
         });
-return amendmentId;
+    return amendmentId;
   }
 
   private TestClient connectClient(String operator, Scope... scopes) throws Exception {

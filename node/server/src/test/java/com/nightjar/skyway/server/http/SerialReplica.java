@@ -82,7 +82,8 @@ public final class SerialReplica implements ReplicaService, AutoCloseable {
 
   /** The position of a stale shard, or null without one. */
   private Long stalledPosition;
-private final Map<PlanId, Long> pendingPositionById = new HashMap<>();
+
+  private final Map<PlanId, Long> pendingPositionById = new HashMap<>();
 
   SerialReplica(Airspace airspace) {
     this.airspace = airspace;
@@ -110,9 +111,11 @@ private final Map<PlanId, Long> pendingPositionById = new HashMap<>();
     thread.execute(() -> stalledPosition = through);
   }
 
-  void addPendingPlan(PlanId id, long position) { thread.execute(() -> pendingPositionById.put(id, position)); }
+  void addPendingPlan(PlanId id, long position) {
+    thread.execute(() -> pendingPositionById.put(id, position));
+  }
 
-public void resumeListings() {
+  public void resumeListings() {
     thread.execute(() -> stalledPosition = null);
   }
 
@@ -390,7 +393,10 @@ public void resumeListings() {
   private Object evaluateQuery(Query<?> query) {
     return switch (query) {
       case Query.PlanById plan ->
-          new PlanState(planById.get(plan.id()), pendingPositionById.getOrDefault(plan.id(), Positions.ORIGIN), replacementByTarget.get(plan.id()));
+          new PlanState(
+              planById.get(plan.id()),
+              pendingPositionById.getOrDefault(plan.id(), Positions.ORIGIN),
+              replacementByTarget.get(plan.id()));
       case Query.StoredPlan plan -> evaluateQuery(new Query.PlanById(plan.id()));
       case Query.Occupancy area ->
           new AreaLoad(

@@ -1,22 +1,11 @@
 package com.nightjar.skyway.server.service;
 
-import java.time.Instant;
-import com.nightjar.skyway.model.Archive;
-import com.nightjar.skyway.model.ConfigurationChange;
-import com.nightjar.skyway.model.StateSummary;
-import com.nightjar.skyway.model.ArchivedRange;
-import com.nightjar.skyway.model.RetentionEdit;
-import com.nightjar.skyway.replica.PlanPage;
-import com.nightjar.skyway.replica.PlanFilter;
-import com.nightjar.skyway.model.Replacement;
-import com.nightjar.skyway.model.PlanStubs;
-import com.nightjar.skyway.model.PlanRecord;
-import java.util.stream.Stream;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.api.AppliedSet;
 import com.nightjar.skyway.api.Consistency;
+import com.nightjar.skyway.model.Archive;
+import com.nightjar.skyway.model.ArchivedRange;
 import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.ErrorCode;
@@ -24,10 +13,17 @@ import com.nightjar.skyway.model.Evidence;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PlanRecord;
 import com.nightjar.skyway.model.PlanState;
+import com.nightjar.skyway.model.PlanStubs;
 import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.Replacement;
 import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.RetentionEdit;
+import com.nightjar.skyway.model.StateSummary;
 import com.nightjar.skyway.model.Verdict;
+import com.nightjar.skyway.replica.PlanFilter;
+import com.nightjar.skyway.replica.PlanPage;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadBound;
 import com.nightjar.skyway.replica.ReadResult;
@@ -37,9 +33,12 @@ import com.nightjar.skyway.server.http.TestServer;
 import com.nightjar.skyway.server.security.Caller;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -75,8 +74,7 @@ final class AmendmentChainTest {
                   handler.onResult(
                       new ReadResult<>(9, new PlanState(flight, cancellation.getId())));
                 } else if (((ReadBound) arguments[1]).position() <= 3) {
-                  handler.onResult(
-                      new ReadResult<>(3, new PlanState(cancellation, null), true, 0));
+                  handler.onResult(new ReadResult<>(3, new PlanState(cancellation, null), true, 0));
                 } else {
                   handler.onError(new RequestException(ErrorCode.UNAVAILABLE, "no majority"));
                 }
@@ -181,8 +179,7 @@ final class AmendmentChainTest {
               if (method.getName().equals("runQuery")) {
                 var handler = (ResponseHandler<ReadResult<PlanState>>) arguments[2];
                 if (arguments[0].equals(new Query.PlanById(flight.getId()))) {
-                  handler.onResult(
-                      new ReadResult<>(9, new PlanState(flight, replacement.getId())));
+                  handler.onResult(new ReadResult<>(9, new PlanState(flight, replacement.getId())));
                 } else if (((ReadBound) arguments[1]).mode() == ReadBound.Mode.UNORDERED) {
                   handler.onResult(new ReadResult<>(9, new PlanState(replacement, null)));
                 } else {
@@ -251,10 +248,19 @@ final class AmendmentChainTest {
   void namesArchivedAmendmentWhoseReplacementIsAboveItsHomePartition() {
     Map<PlanId, PlanRecord> stubById =
         Map.of(
-            FLIGHT.getId(), PlanStubs.createStub(new PlanRecord(FLIGHT, Replacement.of(FIRST_AMENDMENT))),
-            FIRST_AMENDMENT.getId(), PlanStubs.createStub(new PlanRecord(FIRST_AMENDMENT, Replacement.of(SECOND_AMENDMENT))));
-    RetentionEdit edit = RetentionEdit.of(ArchivedRange.NONE, new ArchivedRange(2, 1, List.of()), StateSummary.EMPTY);
-Configuration configuration = new Configuration(List.of(new Configuration.Version(1, 3, Instant.EPOCH, PlanId.REDACTED, "faa", Archive.CHANGE_REFERENCE, edit)));
+            FLIGHT.getId(),
+                PlanStubs.createStub(new PlanRecord(FLIGHT, Replacement.of(FIRST_AMENDMENT))),
+            FIRST_AMENDMENT.getId(),
+                PlanStubs.createStub(
+                    new PlanRecord(FIRST_AMENDMENT, Replacement.of(SECOND_AMENDMENT))));
+    RetentionEdit edit =
+        RetentionEdit.of(
+            ArchivedRange.NONE, new ArchivedRange(2, 1, List.of()), StateSummary.EMPTY);
+    Configuration configuration =
+        new Configuration(
+            List.of(
+                new Configuration.Version(
+                    1, 3, Instant.EPOCH, PlanId.REDACTED, "faa", Archive.CHANGE_REFERENCE, edit)));
     Object replica =
         Proxy.newProxyInstance(
             getClass().getClassLoader(),
@@ -264,13 +270,19 @@ Configuration configuration = new Configuration(List.of(new Configuration.Versio
                 return method.getName().equals("getConfiguration") ? configuration : null;
               }
               Object value =
-                  arguments[0] instanceof Query.Listing listing && listing.filter() instanceof PlanFilter.WithStubs(List<PlanId> ids)
+                  arguments[0] instanceof Query.Listing listing
+                          && listing.filter() instanceof PlanFilter.WithStubs(List<PlanId> ids)
                       ? new PlanPage(Stream.ofNullable(stubById.get(ids.getFirst())).toList(), 4)
                       : new PlanState(null, null);
-              ((ResponseHandler<ReadResult<Object>>) arguments[2]).onResult(new ReadResult<>(4, value));
+              ((ResponseHandler<ReadResult<Object>>) arguments[2])
+                  .onResult(new ReadResult<>(4, value));
               return null;
             });
-    var calls = new ReplicaCalls((ReplicaService) replica, TestServer.AIRSPACE, new ReadScheduler(thread, System::nanoTime, () -> 0));
+    var calls =
+        new ReplicaCalls(
+            (ReplicaService) replica,
+            TestServer.AIRSPACE,
+            new ReadScheduler(thread, System::nanoTime, () -> 0));
 
     assertThat(AmendmentChain.followChain(calls, CONTEXT, FLIGHT.getId(), 4))
         .succeedsWithin(TIMEOUT)
@@ -295,8 +307,7 @@ Configuration configuration = new Configuration(List.of(new Configuration.Versio
                     new ReadResult<>(9, new PlanState(FLIGHT, FIRST_AMENDMENT.getId())));
               } else if (id.equals(FIRST_AMENDMENT.getId())) {
                 handler.onResult(
-                    new ReadResult<>(
-                        9, new PlanState(FIRST_AMENDMENT, SECOND_AMENDMENT.getId())));
+                    new ReadResult<>(9, new PlanState(FIRST_AMENDMENT, SECOND_AMENDMENT.getId())));
               } else if (((ReadBound) arguments[1]).position() <= 4) {
                 handler.onResult(new ReadResult<>(4, new PlanState(null, null), isStale, 0));
               } else if (catchesUp) {

@@ -1,6 +1,5 @@
 package com.nightjar.skyway.server.service;
 
-import com.nightjar.skyway.replica.PlanFilter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +13,7 @@ import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.replica.Acknowledgement;
+import com.nightjar.skyway.replica.PlanFilter;
 import com.nightjar.skyway.replica.PlanPage;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadBound;
@@ -218,7 +218,11 @@ class FeedOutageTest {
 
   @Test
   void endsInsteadOfRedactingOwnAmendmentThatNoPartitionReturns() {
-    PlanId amendment = savePlan("acme", "\"reservations\": [{\"layers\": [2], %s}], \"replaces\": [\"%s\"]".formatted(formatArea(), flight));
+    PlanId amendment =
+        savePlan(
+            "acme",
+            "\"reservations\": [{\"layers\": [2], %s}], \"replaces\": [\"%s\"]"
+                .formatted(formatArea(), flight));
     String origin = Positions.formatPosition(Positions.ORIGIN);
     fault =
         (query, _, handler) -> {
@@ -231,10 +235,12 @@ class FeedOutageTest {
     assertThatThrownBy(() -> readPlanEvent(openFeed(Scope.PLANS, origin))).hasCause(UNAVAILABLE);
 
     fault = (_, _, _) -> false;
-    assertThat(readPlanEvent(openFeed(Scope.PLANS, origin)).plan().replacedBy()).isEqualTo(amendment);
+    assertThat(readPlanEvent(openFeed(Scope.PLANS, origin)).plan().replacedBy())
+        .isEqualTo(amendment);
   }
 
-  @Test void endsWhileNodeStaysBehindItsMajority() {
+  @Test
+  void endsWhileNodeStaysBehindItsMajority() {
     FeedService.Subscription feed = openFeed(Scope.PLANS);
     replica.stallListings(/* hasStableMajority= */ false);
 
@@ -306,7 +312,8 @@ class FeedOutageTest {
                   && listing.filter() instanceof PlanFilter.InArea
                   && bound.mode() == ReadBound.Mode.UNORDERED;
           if (omitsFlight) {
-            handler.onResult(new ReadResult<>(bound.position(), new PlanPage(List.of(), bound.position())));
+            handler.onResult(
+                new ReadResult<>(bound.position(), new PlanPage(List.of(), bound.position())));
           }
           return omitsFlight;
         };
@@ -316,7 +323,8 @@ class FeedOutageTest {
     assertThat(readPlanEvent(feed).covered()).containsExactly(flight);
   }
 
-  @Test void sendsProgressDuringSlowReadAndErrorAtStop() {
+  @Test
+  void sendsProgressDuringSlowReadAndErrorAtStop() {
     FeedService.Subscription feed = openFeed(Scope.PLANS);
     fault = (_, _, _) -> true;
     assertThat(readEvent(feed).type()).isEqualTo(FeedEvent.Type.PROGRESS);

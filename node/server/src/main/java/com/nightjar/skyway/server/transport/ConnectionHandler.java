@@ -97,7 +97,8 @@ final class ConnectionHandler extends ByteToMessageDecoder {
     PeerPath path = link.getPath(received.pathIndex());
     ChannelGroup peerChannels = endpoint.getContext().getPeerChannels(received.sourceNode());
     context.pipeline().addBefore(context.name(), null, new SilenceDetector(peerChannels));
-    path.attachChannel(channel, request != null, received.startNonce());
+    CongestionControl.addHandler(channel, endpoint.getTrafficClass());
+path.attachChannel(channel, request != null, received.startNonce());
   }
 
   private void deliverFrame(VerifiedPeer sender, Frame frame) {

@@ -19,7 +19,7 @@ final class BulkPacer {
   private static final long BASE_INTERVAL_MICROS = 2_000_000;
 
   private static final double MIN_DECREASE = 0.15;
-private static final double MAX_DECREASE = 0.5;
+  private static final double MAX_DECREASE = 0.5;
   private static final double MIN_INCREASE = 0.01;
   private static final double MAX_INCREASE = 0.12;
 
@@ -33,7 +33,7 @@ private static final double MAX_DECREASE = 0.5;
   private double congestedBytesPerSecond;
   private double increase = MAX_INCREASE;
   private long peakBytesPerSecond;
-private boolean wasSending;
+  private boolean wasSending;
   private long nextIncreaseMicros = Long.MIN_VALUE;
   private long nextDecreaseMicros = Long.MIN_VALUE;
   private long queueStartMicros = Long.MAX_VALUE;
@@ -47,13 +47,14 @@ private boolean wasSending;
 
   void addSample(long nowMicros, TcpStatistics sample) {
     if (!wasSending) {
-// Until new acknowledgements arrive, the round trip is that of a last, delayed one.
-nextDecreaseMicros = nowMicros + sample.roundTripMicros() + MIN_QUEUE_DURATION_MICROS;
-}
-wasSending = sample.isSending();
-peakBytesPerSecond = Math.max(peakBytesPerSecond, sample.deliveredBytesPerSecond());
-    long queueMicros = sample.isSending() ? measureQueueMicros(nowMicros, sample.roundTripMicros()) : 0;
-boolean hasQueue = queueMicros > MAX_QUEUE_MICROS;
+      // Until new acknowledgements arrive, the round trip is that of a last, delayed one.
+      nextDecreaseMicros = nowMicros + sample.roundTripMicros() + MIN_QUEUE_DURATION_MICROS;
+    }
+    wasSending = sample.isSending();
+    peakBytesPerSecond = Math.max(peakBytesPerSecond, sample.deliveredBytesPerSecond());
+    long queueMicros =
+        sample.isSending() ? measureQueueMicros(nowMicros, sample.roundTripMicros()) : 0;
+    boolean hasQueue = queueMicros > MAX_QUEUE_MICROS;
     queueStartMicros = hasQueue ? Math.min(queueStartMicros, nowMicros) : Long.MAX_VALUE;
     if (!hasQueue && nowMicros >= nextIncreaseMicros) {
       if (peakBytesPerSecond >= MIN_UTILIZATION * bytesPerSecond) {
@@ -67,9 +68,14 @@ boolean hasQueue = queueMicros > MAX_QUEUE_MICROS;
       nextIncreaseMicros = nowMicros + sample.roundTripMicros();
     } else if (queueStartMicros <= nowMicros - MIN_QUEUE_DURATION_MICROS
         && nowMicros >= nextDecreaseMicros) {
-      congestedBytesPerSecond = Math.clamp((double) sample.deliveredBytesPerSecond(), (1 - MAX_DECREASE) * bytesPerSecond, bytesPerSecond);
-double decrease = Math.clamp((double) queueMicros / sample.roundTripMicros(), MIN_DECREASE, MAX_DECREASE);
-bytesPerSecond = Math.max((1 - decrease) * congestedBytesPerSecond, MIN_BYTES_PER_SECOND);
+      congestedBytesPerSecond =
+          Math.clamp(
+              (double) sample.deliveredBytesPerSecond(),
+              (1 - MAX_DECREASE) * bytesPerSecond,
+              bytesPerSecond);
+      double decrease =
+          Math.clamp((double) queueMicros / sample.roundTripMicros(), MIN_DECREASE, MAX_DECREASE);
+      bytesPerSecond = Math.max((1 - decrease) * congestedBytesPerSecond, MIN_BYTES_PER_SECOND);
       // The queue drains during one round trip, and the next one shows that.
       nextDecreaseMicros = nowMicros + 2 * sample.roundTripMicros();
     }

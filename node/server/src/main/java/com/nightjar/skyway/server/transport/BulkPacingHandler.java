@@ -31,7 +31,10 @@ final class BulkPacingHandler extends ChannelOutboundHandlerAdapter {
 
   private void scheduleSample(Channel channel) {
     isSampling = true;
-    var _ = channel.eventLoop().schedule(() -> updateRate(channel), SAMPLE_INTERVAL_MICROS, TimeUnit.MICROSECONDS);
+    var _ =
+        channel
+            .eventLoop()
+            .schedule(() -> updateRate(channel), SAMPLE_INTERVAL_MICROS, TimeUnit.MICROSECONDS);
   }
 
   private void updateRate(Channel channel) {

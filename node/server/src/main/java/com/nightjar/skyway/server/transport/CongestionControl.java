@@ -22,7 +22,8 @@ public enum CongestionControl {
   private static final long MIN_ROUND_TRIP_MICROS = 5_000;
 
   private static final RawUnixChannelOption OPTION =
-      new RawUnixChannelOption("TCP_CONGESTION", /* level= */ 6, /* optname= */ 13, /* length= */ 16);
+      new RawUnixChannelOption(
+          "TCP_CONGESTION", /* level= */ 6, /* optname= */ 13, /* length= */ 16);
 
   private static final boolean IS_BBR_AVAILABLE = probeBbr();
 
@@ -31,7 +32,9 @@ public enum CongestionControl {
     return IS_BBR_AVAILABLE;
   }
 
-  /** Takes control of a connected {@code channel}. A route's setting overrides an earlier choice. */
+  /**
+   * Takes control of a connected {@code channel}. A route's setting overrides an earlier choice.
+   */
   static void addHandler(Channel channel, TrafficClass trafficClass) {
     if (TcpStatistics.readFrom(channel).minRoundTripMicros() < MIN_ROUND_TRIP_MICROS) {
       return;

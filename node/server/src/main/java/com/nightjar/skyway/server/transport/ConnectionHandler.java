@@ -98,7 +98,7 @@ final class ConnectionHandler extends ByteToMessageDecoder {
     ChannelGroup peerChannels = endpoint.getContext().getPeerChannels(received.sourceNode());
     context.pipeline().addBefore(context.name(), null, new SilenceDetector(peerChannels));
     CongestionControl.addHandler(channel, endpoint.getTrafficClass());
-path.attachChannel(channel, request != null, received.startNonce());
+    path.attachChannel(channel, request != null, received.startNonce());
   }
 
   private void deliverFrame(VerifiedPeer sender, Frame frame) {

@@ -31,7 +31,8 @@ final class BbrScheduleTest {
 
   @Test
   void keepsBbrWhileLossesContinue() {
-    assertThat(listChangesBySecond(second -> second / 20).values()).containsOnly(List.of(RENO, BBR));
+    assertThat(listChangesBySecond(second -> second / 20).values())
+        .containsOnly(List.of(RENO, BBR));
   }
 
   private static Map<Integer, List<CongestionControl>> listChangesBySecond(
@@ -41,7 +42,8 @@ final class BbrScheduleTest {
     for (int second = 0; second < 120; second++) {
       changes.put(
           second,
-          schedule.addSample(TimeUnit.SECONDS.toNanos(second), getRetransmissionCount.applyAsInt(second)));
+          schedule.addSample(
+              TimeUnit.SECONDS.toNanos(second), getRetransmissionCount.applyAsInt(second)));
     }
     changes.values().removeIf(List::isEmpty);
     return changes;

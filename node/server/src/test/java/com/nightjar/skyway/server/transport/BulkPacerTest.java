@@ -60,12 +60,20 @@ final class BulkPacerTest {
     for (; nowMicros < endMicros; nowMicros += SAMPLE_INTERVAL_MICROS) {
       long sentRate = Math.min(offeredBytesPerSecond, pacer.getBytesPerSecond());
       queueMicros =
-          Math.max(0, queueMicros + SAMPLE_INTERVAL_MICROS * (sentRate - linkBytesPerSecond) / linkBytesPerSecond);
+          Math.max(
+              0,
+              queueMicros
+                  + SAMPLE_INTERVAL_MICROS * (sentRate - linkBytesPerSecond) / linkBytesPerSecond);
       long deliveredRate = queueMicros > 0 ? linkBytesPerSecond : sentRate;
       queueDelays.accept(queueMicros);
       rates.accept(deliveredRate);
       samplesInFlight.add(
-          new TcpStatistics(true, ROUND_TRIP_MICROS + extraDelayMicros + queueMicros, ROUND_TRIP_MICROS, 0, deliveredRate));
+          new TcpStatistics(
+              true,
+              ROUND_TRIP_MICROS + extraDelayMicros + queueMicros,
+              ROUND_TRIP_MICROS,
+              0,
+              deliveredRate));
       if (samplesInFlight.size() >= ROUND_TRIP_MICROS / SAMPLE_INTERVAL_MICROS) {
         pacer.addSample(nowMicros, samplesInFlight.remove());
       }

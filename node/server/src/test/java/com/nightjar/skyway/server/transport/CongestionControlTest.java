@@ -25,15 +25,25 @@ final class CongestionControlTest {
     try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       EpollSocketChannel channel =
           (EpollSocketChannel)
-              new Bootstrap().group(group).channel(EpollSocketChannel.class)
+              new Bootstrap()
+                  .group(group)
+                  .channel(EpollSocketChannel.class)
                   .handler(new ChannelInboundHandlerAdapter())
-                  .connect(server.getLocalSocketAddress()).sync().channel();
+                  .connect(server.getLocalSocketAddress())
+                  .sync()
+                  .channel();
       long roundTripMicros = channel.tcpInfo().rtt();
 
-      channel.eventLoop().submit(() -> channel.pipeline().addLast(new LiveCongestionHandler(), new BulkPacingHandler())).sync();
+      channel
+          .eventLoop()
+          .submit(() ->
+              channel.pipeline().addLast(new LiveCongestionHandler(), new BulkPacingHandler()))
+          .sync();
 
-      assertThat(TcpStatistics.readFrom(channel)).isEqualTo(new TcpStatistics(false, roundTripMicros, roundTripMicros, 0, 0));
-      assertThat(channel.config().getOption(new IntegerUnixChannelOption("rate", 1, 47))).isEqualTo(new BulkPacer().getBytesPerSecond());
+      assertThat(TcpStatistics.readFrom(channel))
+          .isEqualTo(new TcpStatistics(false, roundTripMicros, roundTripMicros, 0, 0));
+      assertThat(channel.config().getOption(new IntegerUnixChannelOption("rate", 1, 47)))
+          .isEqualTo(new BulkPacer().getBytesPerSecond());
       assertThat(readAlgorithm(channel)).isEqualTo("reno");
       if (CongestionControl.isBbrAvailable()) {
         CongestionControl.BBR.applyTo(channel);
@@ -45,6 +55,9 @@ final class CongestionControlTest {
   }
 
   private static String readAlgorithm(Channel channel) {
-    return US_ASCII.decode(channel.config().getOption(new RawUnixChannelOption("algorithm", 6, 13, 16))).toString().trim();
+    return US_ASCII
+        .decode(channel.config().getOption(new RawUnixChannelOption("algorithm", 6, 13, 16)))
+        .toString()
+        .trim();
   }
 }

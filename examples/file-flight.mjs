@@ -56,8 +56,8 @@ async function sendRequest(path, body) {
 
 const area = {
   cells: ["8926cb91287ffff"],
-  start: new Date(Date.now() + 10 * 60_000).toISOString(),
-  end: new Date(Date.now() + 12 * 60_000).toISOString(),
+  start: new Date(Date.now() + 20_000).toISOString(),
+  end: new Date(Date.now() + 2 * 60_000).toISOString(),
 };
 const reference = `order-${randomUUID()}`;
 const flight = await sendRequest("/v1/plans", {
@@ -69,7 +69,7 @@ const flight = await sendRequest("/v1/plans", {
 console.log(`flight ${flight.id}: ${flight.active === false ? "replaced" : flight.status}`);
 
 if (flight.active) {
-  // Ask again just before take-off: a closure may have covered the flight since.
+  // A flight is cleared only after `valid_from`, 30 s before its start. Earlier it gets too_early.
   const clearance = await sendRequest(`/v1/plans/${flight.id}/clearance`);
   console.log(clearance.cleared ? "cleared for take-off" : `denied: ${clearance.denial}`);
   const { entries } = await sendRequest("/v1/occupancy", area);

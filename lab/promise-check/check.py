@@ -433,6 +433,10 @@ class Checker:
             windows = [body] if event["kind"] == "occupancy" else body.get("reservations", [])
             is_too_old = any(self.convert_time(window["start"]) < event["time"] - 3599 for window in windows)
             is_ended = windows and all(self.convert_time(window["end"]) < event["time"] + 1 for window in windows)
+            is_too_old |= body.get("unless_started", False) and any(
+                self.history.plans[target_id].clearance_seconds < self.get_wall_seconds(event["time"] + 1)
+                for target_id in body["replaces"]
+            )
             self.expect("only an expired window gets 400", is_too_old or (is_ended and "operator" in body), event)
         for reference, attempts in self.attempts.items():
             first_sent, windows = min(a["sent"] for a in attempts), attempts[0]["plan"].get("reservations", [])

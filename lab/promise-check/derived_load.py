@@ -1,6 +1,10 @@
 """Requests from which the nodes derive plans, and replacements of plans that are still in flight."""
 
 import asyncio
+import time
+
+from airspace import format_time
+from serial_rule import CLEARANCE_LEAD_SECONDS
 
 MAX_DELAY_SECONDS = 300
 PENDING_TARGET_SUFFIX = "-pending-target"
@@ -48,4 +52,27 @@ async def replace_pending_plan(load, client):
         await submission
 
 
-OPERATION_BY_KIND = {"delayed_flight": submit_delayed_flight, "review": review_plan, "pending": replace_pending_plan}
+async def withdraw_at_deadline(load, client):
+    """Sends a withdrawal with unless_started and three requests for clearance around the flight's deadline."""
+    deadline = int(time.time()) + 2
+    start = deadline + CLEARANCE_LEAD_SECONDS
+    flight = load.generator.create_plan("acme", []) | {"operator": client.operator}
+    flight["reservations"] = [flight["reservations"][0] | {"start": format_time(start), "end": format_time(start + 60)}]
+    status, answer = await load.send_request("submit", client, "/v1/plans", flight, plan=flight)
+    if status != 200 or answer["status"] != "admitted":
+        return
+    withdrawal = {"operator": load.auditor.operator, "reference": flight["reference"] + "-withdrawal"}
+    withdrawal |= {"replaces": [answer["id"]], "unless_started": True}
+
+    async def send_near_deadline(*arguments, **fields):
+        await asyncio.sleep(deadline - time.time() + load.random.uniform(-0.1, 0.1))
+        await load.send_request(*arguments, **fields)
+
+    path, fields = f"/v1/plans/{answer['id']}/clearance", {"id": answer["id"], "consistency": "latest"}
+    await asyncio.gather(
+        send_near_deadline("submit", load.auditor, "/v1/plans", withdrawal, answer["session"], plan=withdrawal),
+        *(send_near_deadline("clearance", client, path, **fields) for _ in range(3)),
+    )
+
+
+OPERATION_BY_KIND = {"withdrawal": withdraw_at_deadline, "delayed_flight": submit_delayed_flight, "review": review_plan, "pending": replace_pending_plan}

@@ -167,6 +167,12 @@ def clear_closed_flight(events):
     answer |= {"cleared": True, "denial": None}
 
 
+def clear_withdrawn_flight(events):
+    withdrawals = select_events(events, "submit", lambda e: e["plan"].get("unless_started"))
+    withdrawn_ids = {e["plan"]["replaces"][0] for e in withdrawals if e["answer"].get("status") == "admitted"}
+    next(select_events(events, "clearance", lambda e: e["id"] in withdrawn_ids))["answer"]["cleared"] = True
+
+
 def omit_covered_flights(events):
     for event in select_events(events, "feed"):
         event["data"]["covered"] = []
@@ -255,6 +261,7 @@ PLANTED_ERRORS = {
     leak_core_member: "a core hides other operators' flights",
     omit_dependencies: "an applied set implies the verdict",
     answer_latest_from_old_state: "a latest read includes acknowledged plans",
+    clear_withdrawn_flight: "no cleared flight is withdrawn with unless_started",
     clear_closed_flight: "a clearance matches its applied set",
     omit_covered_flights: "the feed reports closures over own flights",
     answer_on_stale_node: "a stale node reports no active plan, absence or feed event",

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.model;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 
 /**
@@ -15,6 +16,15 @@ public final class Closures {
       case Constraint.CapacityCap cap when cap.limit() == 0 -> cap.layerMask();
       default -> 0;
     };
+  }
+
+  /** Returns the freeze of a plan that has no other constraint and no reservation, or null. */
+  public static Constraint.@Nullable Freeze findOnlyFreeze(Plan plan) {
+    return plan.reservations().isEmpty()
+            && plan.constraints().size() == 1
+            && plan.constraints().getFirst() instanceof Constraint.Freeze freeze
+        ? freeze
+        : null;
   }
 
   /** Returns the closures among the constraints of {@code plan}. */

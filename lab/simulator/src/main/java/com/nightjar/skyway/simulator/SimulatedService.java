@@ -48,6 +48,11 @@ record SimulatedService(SimulatedProcess process) implements ReplicaService {
   }
 
   @Override
+  public boolean coversAllAttempts(long position, long expiryMicros) {
+    return process.getRegistry().coversAllAttempts(position, expiryMicros);
+  }
+
+  @Override
   public NodeStatus getStatus() {
     return process.getStatus();
   }

@@ -1,5 +1,7 @@
 package com.nightjar.skyway.simulator;
 
+import org.jspecify.annotations.Nullable;
+import com.nightjar.skyway.model.FlightStarts;
 import static com.nightjar.skyway.simulator.PromiseViolation.requirePromise;
 
 import com.nightjar.skyway.checker.Violation;
@@ -93,6 +95,24 @@ final class ValidationChecker {
             .filter(Objects::nonNull)
             .map(target -> target.plan().decodePlan())
             .toList();
-    return FilingDeadline.of(plan, targets, airspace).unixMicros();
+    FilingDeadline deadline = FilingDeadline.of(plan, targets, airspace);
+    for (PlanId id : plan.replaces()) {
+      if (plan.options().sparesTarget(id)
+          && planById.get(id) instanceof DecidedPlan flight
+          && findStartNanos(flight) instanceof Long startNanos) {
+        deadline = deadline.spareStartedFlight(flight.plan(), startNanos);
+      }
+    }
+    return deadline.unixMicros();
+  }
+
+  private @Nullable Long findStartNanos(DecidedPlan flight) {
+    FlightStarts starts = new FlightStarts(Long.MIN_VALUE);
+    starts.addFlight(flight.getId(), flight.plan().decodePlan(), flight.getFiledMicros());
+    while (starts.findNextTarget() instanceof PlanId id) {
+      DecidedPlan target = Objects.requireNonNull(planById.get(id));
+      starts.addTarget(target.plan().decodePlan(), target.getFiledMicros());
+    }
+    return starts.findStartNanos(flight.getId());
   }
 }

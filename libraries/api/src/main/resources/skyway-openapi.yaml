@@ -229,6 +229,47 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/ReviewAnswer"}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/plans/{id}/review/check:
+    post:
+      operationId: checkRevision
+      summary: Returns the verdict that a revision would get in its operator's name. Nothing is saved.
+      parameters:
+        - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/Session"
+      requestBody: {$ref: "#/components/requestBodies/Plan"}
+      responses:
+        "200":
+          description: The result of the dry run.
+          content: {application/json: {schema: {$ref: "#/components/schemas/CheckAnswer"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/closures:
+    post:
+      operationId: closeArea
+      summary: Files a plan with one freeze, or extends the equal one of an earlier request.
+      parameters:
+        - {name: as_of, in: query, description: "The cluster's time when the request was first sent. Default: now.", schema: {type: string, format: date-time}}
+        - $ref: "#/components/parameters/Session"
+      requestBody: {$ref: "#/components/requestBodies/Plan"}
+      responses:
+        "200":
+          description: The closure's plan. It is inactive if it was cancelled after as_of.
+          content: {application/json: {schema: {$ref: "#/components/schemas/PlanAnswer"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/closures/{id}:
+    get:
+      operationId: getClosure
+      summary: Returns the plans whose cancellation reopens a closure.
+      parameters:
+        - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/Session"
+      responses:
+        "200":
+          description: Its active plans, or else its last one.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ClosureAnswer"}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/flights:
     post:
       operationId: submitFlight
@@ -969,6 +1010,11 @@ components:
         delay: {$ref: "#/components/schemas/Alternative"}
         layer: {$ref: "#/components/schemas/Alternative"}
         applied_set: {$ref: "#/components/schemas/AppliedSet"}
+    ClosureAnswer:
+      type: object
+      required: [plans]
+      properties:
+        plans: {type: array, items: {type: string}}
     ClearanceAnswer:
       type: object
       required: [id, cleared, closed, applied_set]

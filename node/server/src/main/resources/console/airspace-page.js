@@ -266,7 +266,7 @@ export class AirspacePage {
   #saveUrl() {
     const { center, zoom } = this.#view.getView();
     const parameters = { center: formatCoordinates(center), zoom, ...this.#getSelection() };
-    history.replaceState(null, "", formatPageUrl("airspace", parameters));
+    history.replaceState(history.state, "", formatPageUrl("airspace", parameters));
   }
 
   async #drawMap() {

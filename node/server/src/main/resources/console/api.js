@@ -92,8 +92,8 @@ export async function callApi(path, options = {}) {
 }
 
 /** Posts a request that saves a plan. If it may be saved, its error has `isOutcomeUnknown`. */
-export function postChange(path, body) {
-  return callApi(path, { body }).catch((error) => {
+export function postChange(path, body, query) {
+  return callApi(path, { body, query }).catch((error) => {
     if ((error.status >= 400 && error.status < 500) || error.status === 503) {
       throw error;
     }

@@ -2,6 +2,7 @@
 
 import { callApi, postChange } from "./api.js";
 import { getServiceMillis } from "./clock.js";
+import { alignWindow, listClosuresInside, listPlansInside } from "./closures.js";
 import {
   createButton,
   createCard,
@@ -10,85 +11,71 @@ import {
   createNotice,
   createPlanLink,
 } from "./dom.js";
-import { formatQuantity } from "./format.js";
-import { isClosure, overlapsWindow } from "./map-data.js";
+import { formatQuantity, formatWindow } from "./format.js";
+import { isClosure } from "./map-data.js";
 import { addClearance, createPlanTable } from "./plan-state.js";
 
-const MAX_FLIGHT_COUNT = 1000;
+const MAX_OTHER_CLOSURE_COUNT = 20;
 
-/** No flight ends later than this after now. */
-const FLIGHT_HORIZON_MILLIS = 30 * 86_400_000;
+function hasBegun({ start }) {
+  return Date.parse(start) <= getServiceMillis();
+}
 
-/** Returns the active plans of which `listParts` returns a part that overlaps `closure`. */
-async function listPlansInside(closure, listParts, kind = "cells") {
-  const nowMillis = getServiceMillis();
-  const startMillis = Date.parse(closure.start);
-  const endMillis = Math.min(
-    nowMillis + FLIGHT_HORIZON_MILLIS,
-    Date.parse(closure.end) || Infinity,
+function hasEnded({ end }) {
+  return Date.parse(end) <= getServiceMillis();
+}
+
+/** Returns what closes a part of the area of `closures` from now on, other than the plans `ownIds`. */
+async function listOtherClosures(ownIds, closures, airspace) {
+  const window = alignWindow({ start: getServiceMillis() }, airspace);
+  const lists = await Promise.all(
+    closures.map(({ cells, layers }) => listClosuresInside({ cells, layers, ...window }, airspace)),
   );
-  if (startMillis >= endMillis) {
-    return { plans: [] };
-  }
-  const area = {
-    cells: closure.cells,
-    start: new Date(startMillis).toISOString(),
-    end: new Date(endMillis).toISOString(),
+  const others = lists.flat().filter(({ id }) => !ownIds.includes(id));
+  return [...new Map(others.map((other) => [other.id + formatWindow(other), other])).values()].sort(
+    (first, second) => hasBegun(second) - hasBegun(first),
+  );
+}
+
+async function describeOtherClosures(entry, closures, airspace) {
+  const isInForce =
+    entry.active && closures.some((closure) => hasBegun(closure) && !hasEnded(closure));
+  const describeState = (other) => {
+    if (!hasBegun(other)) {
+      return "will be closed";
+    }
+    if (other.schedule) {
+      return "is closed in weekly periods";
+    }
+    return isInForce ? "is also closed" : "stays closed";
   };
-  const page = await callApi("/v1/active-plans", {
-    query: { limit: MAX_FLIGHT_COUNT, kind },
-    body: area,
-  });
-  const cells = new Set(closure.cells);
-  const isInside = (part) =>
-    overlapsWindow(part, area) &&
-    (part.layers?.some((layer) => closure.layers?.includes(layer) ?? true) ?? true) &&
-    part.cells.some((cell) => cells.has(cell));
-  return { ...page, plans: page.plans.filter(({ plan }) => listParts(plan)?.some(isInside)) };
-}
-
-function listClosures(plan) {
-  return (plan.constraints ?? []).filter(isClosure);
-}
-
-/** Returns the ids of the other plans that close a part of `closures`, which are those of plan `id`. */
-async function listOtherClosureIds(id, closures) {
-  const pages = await Promise.all(
-    closures.map((closure) => listPlansInside(closure, listClosures, "constraints")),
-  );
-  const ids = new Set(pages.flatMap(({ plans }) => plans.map((other) => other.id)));
-  return [...ids].filter((otherId) => otherId !== id);
-}
-
-async function describeOtherClosures(entry, closures) {
-  const ids = await listOtherClosureIds(entry.id, closures);
+  const others = await listOtherClosures([entry.id], closures, airspace);
+  const notices = others
+    .slice(0, MAX_OTHER_CLOSURE_COUNT)
+    .map((other) =>
+      createNotice(
+        `All or part of the area ${describeState(other)} by `,
+        createPlanLink(other.id),
+        `, ${formatWindow(other)}.`,
+      ),
+    );
   return (
-    ids.length > 0 &&
-    createNotice(
-      `All or part of the area ${entry.active ? "is also" : "stays"} closed by `,
-      ids.map((id) => [createPlanLink(id), " "]),
-    )
+    others.length > 0 && [
+      notices,
+      others.length > notices.length &&
+        createNote(`There are ${others.length - notices.length} more.`),
+    ]
   );
 }
 
-/** Returns `closure` with the window of the slots that it still covers. */
-function alignToSlots(closure, airspace) {
-  const slotMillis = airspace.slot_seconds * 1000;
-  const alignTime = (millis, round) =>
-    new Date(round(millis / slotMillis) * slotMillis).toISOString();
-  return {
-    ...closure,
-    start: alignTime(Math.max(getServiceMillis(), Date.parse(closure.start)), Math.floor),
-    end: closure.end && alignTime(Date.parse(closure.end), Math.ceil),
-  };
-}
-
-async function createFlightList(entry, closures) {
+async function createFlightList(entry, closures, airspace) {
   const mayPassClosure = ({ id, plan }) =>
     plan.emergency || plan.exit || id === entry.id || id === entry.plan.contingency_for;
+  const currentSlot = alignWindow({ start: getServiceMillis() }, airspace);
   const pages = await Promise.all(
     closures.map(async (closure) => {
-      const page = await listPlansInside(closure, (plan) => plan.reservations);
+      const area = { ...closure, start: (hasBegun(closure) ? currentSlot : closure).start };
+      const page = await listPlansInside(area, "cells", (plan) => plan.reservations, airspace);
       const denial = closure.schedule ? "unknown" : "closed";
       const flights = page.plans.map((flight) =>
         mayPassClosure(flight) ? addClearance(flight) : { ...flight, denial },
@@ -107,16 +94,20 @@ async function createFlightList(entry, closures) {
   ];
 }
 
-async function reopenArea({ id, plan }, closures, identity) {
+async function reopenArea({ id, plan }, closures, { airspace, identity }) {
   const effects = `${formatQuantity(plan.constraints.length, "constraint")} and ${formatQuantity(plan.reservations?.length ?? 0, "reservation")}`;
   if (confirm(`Withdraw this plan, with its ${effects}?`)) {
-    const isOnlyClosure = await listOtherClosureIds(id, closures).then(
-      (ids) => ids.length === 0,
+    const { plans: replaces } = await callApi(`/v1/closures/${id}`);
+    const isOnlyClosure = await listOtherClosures(replaces, closures, airspace).then(
+      (others) => !others.some(hasBegun),
       () => false,
     );
     const reference = isOnlyClosure ? "reopened" : "closure withdrawn";
-    const cancellation = { operator: identity.operator, reference, replaces: [id] };
-    const { status } = await postChange("/v1/plans", cancellation);
+    const { status } = await postChange("/v1/plans", {
+      operator: identity.operator,
+      reference,
+      replaces,
+    });
     if (status !== "admitted") {
       throw new Error(`The withdrawal is ${status}, expected admitted.`);
     }
@@ -124,28 +115,33 @@ async function reopenArea({ id, plan }, closures, identity) {
 }
 
 /** Returns false unless the plan of `entry` has a freeze or a cap of 0. */
-export async function createClosureCard(entry, { airspace, identity }, onChange) {
-  const closures = listClosures(entry.plan).map((closure) => alignToSlots(closure, airspace));
+export async function createClosureCard(entry, context, onChange) {
+  const { airspace, identity } = context;
+  const closures = (entry.plan.constraints ?? [])
+    .filter(isClosure)
+    .map((closure) => ({ ...closure, ...alignWindow(closure, airspace) }));
   if (closures.length === 0) {
     return false;
   }
-  const otherClosures = await describeOtherClosures(entry, closures).catch(createErrorMessage);
+  const otherClosures = await describeOtherClosures(entry, closures, airspace).catch(
+    createErrorMessage,
+  );
   if (!entry.active) {
     return otherClosures && createCard("Other closures", otherClosures);
   }
-  if (closures.every(({ end }) => Date.parse(end) <= getServiceMillis())) {
-    return createCard("Closure", createNotice("This closure has ended."));
+  if (closures.every(hasEnded)) {
+    return createCard("Closure", createNotice("This closure has ended."), otherClosures);
   }
   const mayReopen =
     identity.isAuthority || (identity.mayConstrain && entry.operator === identity.operator);
   const onReopen = () =>
-    reopenArea(entry, closures, identity)
+    reopenArea(entry, closures, context)
       .catch((error) => alert(error.message))
       .then(onChange);
   return createCard(
     identity.mayReadAll ? "Flights inside the closure" : "Your flights inside the closure",
     otherClosures,
     mayReopen && createButton("Reopen the area", onReopen, { id: "reopen", "data-key": entry.id }),
-    await createFlightList(entry, closures).catch(createErrorMessage),
+    await createFlightList(entry, closures, airspace).catch(createErrorMessage),
   );
 }

@@ -1,22 +1,15 @@
 // One closure that the user has asked for: its attempts, and its present state.
 
-import { callApi, postChange } from "./api.js";
+import { callApi, postChange, readPlan } from "./api.js";
 import { getServiceMillis, synchronizeClock } from "./clock.js";
 import { createElement, createErrorMessage, createPageLink } from "./dom.js";
 import { formatWindow } from "./format.js";
-
-/** These answers to a repeated plan mean that it is too old to be filed. */
-const EXPIRY_STATUSES = [400, 410];
 
 function hasEnded({ end }) {
   return Date.parse(end) <= getServiceMillis();
 }
 
-function getStartMillis({ constraints }) {
-  return Date.parse(constraints?.[0]?.start);
-}
-
-function describeEntry({ id, status, active, plan }, { place, startMillis }) {
+function describeEntry({ id, status, active, plan, filed_at: filedAt }, place) {
   const [freeze] = plan.constraints;
   const createLine = (state, linkLabel) =>
     createElement(
@@ -32,24 +25,27 @@ function describeEntry({ id, status, active, plan }, { place, startMillis }) {
   if (hasEnded(freeze)) {
     return createLine("Ended", "Details");
   }
-  const state = startMillis > getServiceMillis() ? "Closes later" : "Closed";
+  const state =
+    Date.parse(freeze.start) > Math.max(getServiceMillis(), Date.parse(filedAt))
+      ? "Closes later"
+      : "Closed";
   return createLine(state, "See the flights inside, or reopen");
 }
 
 export class ClosureFiling {
   #request;
-  /** The latest plan that is or may be saved. */
-  #plan;
-  /** The start of each plan that this form has sent, which tells it from others' plans. */
-  #sentStarts = new Set();
-  /** The decided plans of this form with the reference of that plan. */
-  #entries = [];
+  /** The `plan` and `asOf` of the latest request, while its outcome is unknown. */
+  #unconfirmedAttempt;
+  /** The closure's plan, as last read. */
+  #entry;
+  /** The latest refresh, which must not overwrite the result of a later request. */
+  #refresh;
   #isSending = false;
   #sendError;
   #readError;
 
   /**
-   * `request` has the `operator`, the `place` as text, and a `freeze` without times. Without
+   * `request` has the `operator`, the `reference`, the `place` as text, and a `freeze` without times. Without
    * `startMillis` the closure starts now, and without `minutes` it has no end.
    */
   constructor(request) {
@@ -61,6 +57,7 @@ export class ClosureFiling {
     this.#isSending = true;
     this.#sendError = undefined;
     try {
+      await this.#refresh;
       await this.#fileClosure();
     } catch (error) {
       this.#sendError = error;
@@ -71,12 +68,7 @@ export class ClosureFiling {
   }
 
   async #fileClosure() {
-    const { operator, freeze, startMillis, minutes } = this.#request;
-    const earlier = await this.#repeatPlan();
-    const needsLaterEnd = startMillis === undefined && minutes > 0;
-    if (earlier?.status === "pending" || (earlier?.active && !needsLaterEnd)) {
-      return;
-    }
+    const { operator, reference, freeze, startMillis, minutes } = this.#request;
     const nowMillis = await synchronizeClock();
     const firstMillis = startMillis ?? nowMillis;
     const times = {
@@ -86,58 +78,43 @@ export class ClosureFiling {
     if (hasEnded(times)) {
       throw new Error(`Not sent: ${formatWindow(times)} is over.`);
     }
-    // A new reference keeps the plan distinct from an equal closure that was reopened.
-    const lineage = earlier?.active
-      ? { reference: this.#plan.reference, replaces: [earlier.id] }
-      : { reference: `closure ${new Date(nowMillis).toISOString()}` };
-    await this.#sendPlan({ operator, ...lineage, constraints: [{ ...freeze, ...times }] });
-  }
-
-  /** Returns the verdict of the previous attempt, unless that can no longer close the area. */
-  async #repeatPlan() {
-    if (!this.#plan || hasEnded(this.#plan.constraints[0])) {
-      return undefined;
-    }
-    return this.#sendPlan(this.#plan).catch((error) => {
-      if (!EXPIRY_STATUSES.includes(error.status)) {
-        throw new Error(`The earlier attempt may be in force. This attempt: ${error.message}`);
-      }
+    await this.#sendAttempt({
+      plan: { operator, reference, constraints: [{ ...freeze, ...times }] },
+      asOf: new Date(nowMillis).toISOString(),
     });
   }
 
-  async #sendPlan(plan) {
-    this.#sentStarts.add(getStartMillis(plan));
-    const answer = await postChange("/v1/plans", plan).catch((error) => {
+  async #sendAttempt(attempt) {
+    try {
+      this.#entry = await postChange("/v1/closures", attempt.plan, { as_of: attempt.asOf });
+    } catch (error) {
       if (error.isOutcomeUnknown) {
-        this.#plan = plan;
+        this.#unconfirmedAttempt = attempt;
       }
       throw error;
-    });
-    this.#plan = plan;
-    this.#entries = answer.status === "pending" ? [] : [{ ...answer, plan }];
+    }
+    this.#unconfirmedAttempt = undefined;
+    this.#sendError = undefined;
     this.#readError = undefined;
-    return answer;
   }
 
-  /** Finds out whether an unanswered attempt took effect, or the closure was withdrawn. */
+  /** Completes an unanswered request, or finds out whether the closure was extended or withdrawn. */
   async refreshState() {
-    const plan = this.#plan;
-    if (!plan) {
-      return;
+    if (!this.#isSending) {
+      this.#refresh = this.#readState().catch((error) => {
+        this.#readError = error;
+      });
     }
-    const query = { operator: plan.operator, reference: plan.reference, include: "plan" };
-    const { plans = [], error } = await callApi("/v1/plans", { query }).catch((error) => ({
-      error,
-    }));
-    if (plan === this.#plan && !this.#isSending) {
-      // Another client's replacement may keep the reference and the start, but comes later.
-      const unmatchedStarts = new Set(this.#sentStarts);
-      this.#entries = plans.filter((entry) => unmatchedStarts.delete(getStartMillis(entry.plan)));
-      this.#readError = error;
-      const isDecided = plans.some((entry) => getStartMillis(entry.plan) === getStartMillis(plan));
-      if (isDecided && this.#sendError?.isOutcomeUnknown) {
-        this.#sendError = undefined;
-      }
+    await this.#refresh;
+  }
+
+  async #readState() {
+    if (this.#unconfirmedAttempt) {
+      await this.#sendAttempt(this.#unconfirmedAttempt);
+    } else if (this.#entry) {
+      const { plans } = await callApi(`/v1/closures/${this.#entry.id}`);
+      this.#entry = await readPlan(plans.at(-1));
+      this.#readError = undefined;
     }
   }
 
@@ -146,12 +123,16 @@ export class ClosureFiling {
     if (this.#isSending) {
       return createElement("p", {}, `Saving, not yet confirmed: ${place}.`);
     }
-    const entry = this.#entries.find(({ active }) => active) ?? this.#entries.at(-1);
+    const entry = (this.#entry?.active || !this.#unconfirmedAttempt) && this.#entry;
     const error = this.#sendError ?? this.#readError;
     return [
       entry
-        ? describeEntry(entry, this.#request)
-        : createElement("p", {}, `${this.#plan ? "Not confirmed" : "Not closed"}: ${place}.`),
+        ? describeEntry(entry, place)
+        : createElement(
+            "p",
+            {},
+            `${this.#unconfirmedAttempt ? "Not confirmed" : "Not closed"}: ${place}.`,
+          ),
       error && createErrorMessage(error),
     ];
   }

@@ -53,7 +53,12 @@ export class ClosureForm {
     max: 1_000_000,
     placeholder: "until reopened",
   });
-  #reasonInput = createElement("input", { id: "closure-reason", maxlength: 512, required: "" });
+  #reasonInput = createElement("input", {
+    id: "closure-reason",
+    maxlength: 512,
+    required: "",
+    pattern: ".*\\S.*",
+  });
   #button = createElement("button", { class: "primary" }, "Close the area");
   #message = createElement("div");
   #filingList = createElement("div");
@@ -117,7 +122,7 @@ export class ClosureForm {
     const { layer, slotMillis } = this.#callbacks.getSelection();
     const startMillis = this.#startSelect.value ? slotMillis : undefined;
     const minutes = this.#minutesInput.valueAsNumber;
-    const reason = this.#reasonInput.value;
+    const reason = this.#reasonInput.value.trim();
     const { center, cells } = await callApi("/v1/grid", { query: this.#createGridQuery() });
     const freeze = {
       type: "freeze",
@@ -126,7 +131,14 @@ export class ClosureForm {
       reason,
     };
     const place = await describeLocation(center);
-    return { operator: this.#identity.operator, freeze, place, startMillis, minutes };
+    return {
+      operator: this.#identity.operator,
+      reference: `closure ${center}`,
+      freeze,
+      place,
+      startMillis,
+      minutes,
+    };
   }
 
   async #submitForm() {

@@ -1,3 +1,5 @@
+import { countCells } from "./cells.js";
+
 const MISSING = "–";
 
 export function formatCount(value) {
@@ -41,7 +43,7 @@ export function describeConstraint(constraint) {
   const { type, cells, layers, limit, corridors } = constraint;
   const target = corridors
     ? (isChoice(constraint) ? `${constraint.at_least} of ` : "") + corridors.join(", ")
-    : formatQuantity(cells.length, "cell") + (layers ? `, layers ${layers.join(", ")}` : "");
+    : formatQuantity(countCells(cells), "cell") + (layers ? `, layers ${layers.join(", ")}` : "");
   return {
     capacity_cap: `Cap of ${formatQuantity(limit, "unit")} on ${target}`,
     noise_cap: `Noise cap of ${constraint.limit_db} dB on ${target}`,

@@ -2,6 +2,7 @@
 
 import { AirspacePage } from "./airspace-page.js";
 import { apiEvents, callApi, getToken, saveToken, setToken } from "./api.js";
+import { setCellResolution } from "./cells.js";
 import { synchronizeClock } from "./clock.js";
 import { ClusterMonitor } from "./cluster-monitor.js";
 import { ClusterPage, createSummary, describeStaleness } from "./cluster-page.js";
@@ -17,6 +18,7 @@ import { PlansPage } from "./plans-page.js";
 import { repeatWhileVisible } from "./polling.js";
 import { QuarantinePage } from "./quarantine-page.js";
 import { createSignInPage, readIdentity } from "./sign-in.js";
+import { claimHistoryEntry, setTabUser } from "./tab-user.js";
 
 /**
  * Each constructor takes the context and a signal that ends the page. A page has an `element`, and
@@ -89,7 +91,7 @@ function showHistoryLoss() {
 
 /** Also deletes the drafts and the URL's parameters, which survive the expiry of a token. */
 function signOut() {
-  sessionStorage.clear();
+  setTabUser(undefined);
   showSignIn();
   history.replaceState(null, "", location.pathname);
 }
@@ -144,9 +146,12 @@ async function startConsole() {
     signal.throwIfAborted();
     // The monitor reports a node that does not answer.
     repeatWhileVisible(() => synchronizeClock().catch(() => undefined), signal);
+    const identity = readIdentity();
+    setTabUser(identity.operator);
     saveToken();
+    setCellResolution(airspace.cell_resolution);
     const monitor = new ClusterMonitor(cluster, signal);
-    const context = { cluster, airspace, monitor, identity: readIdentity() };
+    const context = { cluster, airspace, monitor, identity };
     repeatWhileVisible(() => restartIfLayoutChanged(context, signal), signal);
     showIdentity(context);
     monitor.addListener(() => showHealth(monitor), signal);
@@ -154,7 +159,11 @@ async function startConsole() {
     showPage(context);
   } catch (error) {
     if (!signal.aborted) {
-      setChildren(pageElement, createErrorMessage(error));
+      setChildren(
+        pageElement,
+        createErrorMessage(error),
+        getToken() && createButton("Sign out", signOut, { id: "sign-out" }),
+      );
       setTimeout(() => signal.aborted || startConsole(), RETRY_DELAY_MILLIS);
     }
   }
@@ -162,4 +171,6 @@ async function startConsole() {
 
 apiEvents.addEventListener("unauthenticated", (event) => showSignIn(getToken() && event.detail));
 apiEvents.addEventListener("historylost", showHistoryLoss);
+window.addEventListener("hashchange", claimHistoryEntry);
+claimHistoryEntry();
 startConsole();

@@ -1,6 +1,7 @@
 // Reads what the map shows.
 
 import { callApi } from "./api.js";
+import { createCellMatcher } from "./cells.js";
 import { isChoice } from "./format.js";
 
 const MAX_CONSTRAINT_PLAN_COUNT = 1000;
@@ -45,11 +46,11 @@ export function createArea(cells, slotMillis, airspace) {
 }
 
 /** The node evaluates the schedules of closures only, and lists those in force in `closedParts`. */
-function isOffSchedule(id, constraint, closedParts, gridCells, airspace) {
+function isOffSchedule({ id, constraint, cells }, closedParts, airspace) {
   if (!constraint.schedule || !isClosure(constraint)) {
     return false;
   }
-  const cells = constraint.cells.filter((cell) => gridCells.has(cell));
+
   const layers = constraint.layers ?? [...Array(airspace.layer_count).keys()];
   const includesAll = (values, subset) =>
     new Set([...values, ...subset]).size === new Set(values).size;
@@ -79,7 +80,7 @@ export async function readSlot(grid, slotMillis, airspace) {
       cells.map((cell) => [cell, capacity]),
     ),
   );
-  const gridCells = new Set(area.cells);
+
   const constraints = listing.plans
     .flatMap(({ id, plan }) =>
       (plan?.constraints ?? []).map((constraint) => ({
@@ -87,14 +88,14 @@ export async function readSlot(grid, slotMillis, airspace) {
         operator: plan.operator,
         constraint,
         style: isChoice(constraint) ? "corridor-choice" : constraint.type.replace("_", "-"),
-        cells: listCells(constraint, airspace),
+        cells: area.cells.filter(createCellMatcher(listCells(constraint, airspace))),
       })),
     )
     .filter(
-      ({ id, constraint, cells }) =>
-        overlapsWindow(constraint, area) &&
-        cells.some((cell) => gridCells.has(cell)) &&
-        !isOffSchedule(id, constraint, occupancy.closed, gridCells, airspace),
+      (part) =>
+        overlapsWindow(part.constraint, area) &&
+        part.cells.length > 0 &&
+        !isOffSchedule(part, occupancy.closed, airspace),
     );
   return {
     entries: occupancy.entries,
@@ -104,7 +105,17 @@ export async function readSlot(grid, slotMillis, airspace) {
   };
 }
 
-/** Returns what MapCanvas draws, for one `layer` or else for each cell's fullest layer. */
+/** Constraints with equal effects have no border between them. */
+function mergeOverlays(parts) {
+  const formatEffect = ({ style, constraint }) =>
+    JSON.stringify([style, constraint.layers, constraint.limit, constraint.limit_db]);
+  return [...Map.groupBy(parts, formatEffect).values()].map((group) => ({
+    style: group[0].style,
+    cells: group.flatMap(({ cells }) => cells),
+  }));
+}
+
+/** Returns what MapView draws, for one `layer` or else for each cell's fullest layer. */
 export function createScene(grid, slot, layer, airspace) {
   const isShown = (layers) => layer === undefined || layers === undefined || layers.includes(layer);
   const loadByCell = new Map();
@@ -120,7 +131,7 @@ export function createScene(grid, slot, layer, airspace) {
   const overlays = [
     { style: "corridor", cells: listCorridors(airspace).flatMap((corridor) => corridor.cells) },
     { style: "no-capacity", cells: closedCells },
-    ...slot.constraints.filter(({ constraint }) => isShown(constraint.layers)),
+    ...mergeOverlays(slot.constraints.filter(({ constraint }) => isShown(constraint.layers))),
   ];
   return { cells: grid.cells, loadByCell, overlays, closedCells };
 }

@@ -2,6 +2,7 @@
 
 import { callApi } from "./api.js";
 import { getServiceMillis } from "./clock.js";
+import { closesAirspace, findClosedEnd, listClosuresInside } from "./closures.js";
 import {
   createDefinitions,
   createElement,
@@ -20,14 +21,7 @@ import {
   formatTime,
   formatWindow,
 } from "./format.js";
-import {
-  createArea,
-  isClosure,
-  listCells,
-  listCorridors,
-  overlapsWindow,
-  readSlot,
-} from "./map-data.js";
+import { createArea, listCorridors, overlapsWindow, readSlot } from "./map-data.js";
 
 const MAX_LISTED_COUNT = 100;
 const MAX_CELL_PLAN_COUNT = 1000;
@@ -92,7 +86,9 @@ function createConstraintList(constraints) {
       ),
     );
   const items = constraints
-    .toSorted((first, second) => isClosure(second.constraint) - isClosure(first.constraint))
+    .toSorted(
+      (first, second) => closesAirspace(second.constraint) - closesAirspace(first.constraint),
+    )
     .slice(0, MAX_LISTED_COUNT)
     .map(createItem);
   return [
@@ -130,11 +126,36 @@ export function describeSlot(
   ];
 }
 
+/** Says until when each layer stays closed that the `constraints` of one cell and slot close. */
+function describeClosedLayers(constraints, closures, slotMillis, airspace) {
+  const hasLayer = ({ layers }, layer) => layers?.includes(layer) ?? true;
+  const closedLayers = [...Array(airspace.layer_count).keys()].filter((layer) =>
+    constraints.some(({ constraint }) => closesAirspace(constraint) && hasLayer(constraint, layer)),
+  );
+  const describeEnd = (layer) => {
+    const { endMillis, mayContinue } = findClosedEnd(
+      closures.filter((closure) => hasLayer(closure, layer)),
+      slotMillis + airspace.slot_seconds * 1000,
+    );
+    if (endMillis === Infinity) {
+      return " until reopened";
+    }
+    return `${mayContinue ? " on a weekly schedule, at least" : ""} until ${formatTime(endMillis)} UTC`;
+  };
+  return [...Map.groupBy(closedLayers, describeEnd)].map(([end, layers]) =>
+    createNotice(
+      layers.length < airspace.layer_count ? `Layers ${layers.join(", ")} closed` : "Closed",
+      end,
+    ),
+  );
+}
+
 /** Describes a cell of /v1/grid in one slot. */
 export async function describeCell({ cell }, slotMillis, { airspace, identity }) {
   const area = createArea([cell], slotMillis, airspace);
-  const [{ entries, constraints, getCapacity }, listing] = await Promise.all([
+  const [{ entries, constraints, getCapacity }, closures, listing] = await Promise.all([
     readSlot({ cells: [{ cell }] }, slotMillis, airspace),
+    listClosuresInside({ cells: [cell], start: area.start }, airspace),
     callApi("/v1/active-plans", {
       query: { kind: "cells", limit: MAX_CELL_PLAN_COUNT },
       body: area,
@@ -142,22 +163,11 @@ export async function describeCell({ cell }, slotMillis, { airspace, identity })
   ]);
   const corridors = listCorridors(airspace).filter((corridor) => corridor.cells.includes(cell));
   const flights = listing.plans.filter(({ plan }) =>
-    plan.reservations?.some(
-      (part) => overlapsWindow(part, area) && listCells(part, airspace).includes(cell),
-    ),
+    plan.reservations?.some((part) => overlapsWindow(part, area) && part.cells.includes(cell)),
   );
-  const describeClosure = ({ layers, end, schedule }) =>
-    createNotice(
-      layers?.length < airspace.layer_count ? `Layers ${layers.join(", ")} closed` : "Closed",
-      schedule && " in weekly periods",
-      end ? ` until ${formatTime(end)} UTC` : " until reopened",
-    );
   return [
     getCapacity(cell) === 0 && createNotice("Closed: the configured capacity is 0"),
-    constraints
-      .map(({ constraint }) => constraint)
-      .filter(isClosure)
-      .map(describeClosure),
+    describeClosedLayers(constraints, closures, slotMillis, airspace),
     createDefinitions([
       ["Cell", createElement("code", {}, cell)],
       ["Unconstrained", formatQuantity(getCapacity(cell), "unit")],

@@ -12,8 +12,8 @@ const MAX_LABEL_COUNT = 40;
 const LABEL_SPACING_PIXELS = { x: 90, y: 24 };
 const ATTRIBUTION = "Outlines: Apache ECharts | Cities: SimpleMaps.com, CC BY 4.0";
 
-/** Returns the edges that only one of `polygons` has. */
-function listOuterEdges(polygons) {
+/** Returns the edges that only one of `polygons` has, by their midpoints. */
+function findOuterEdges(polygons) {
   const edgeByMidpoint = new Map();
   for (const vertices of polygons) {
     vertices.forEach((start, index) => {
@@ -24,7 +24,7 @@ function listOuterEdges(polygons) {
       }
     });
   }
-  return [...edgeByMidpoint.values()];
+  return edgeByMidpoint;
 }
 
 /** Each ring adds 1.5 radii to a disk's inscribed circle. The rest is a margin for distortion. */
@@ -167,6 +167,8 @@ export class MapView {
         fillOpacity: 1,
       }),
     );
+    // An overlay may continue beyond the grid, so the grid's own edge is no border.
+    const gridEdges = findOuterEdges(verticesByCell.values());
     const overlayLayers = overlays.flatMap(({ style, cells: ids }) => {
       const polygons = listPolygons(ids);
       const color = getColor(style);
@@ -177,11 +179,15 @@ export class MapView {
           stroke: false,
           fillOpacity: isBackground ? 0.05 : 0.14,
         }),
-        this.#createOutline(polygons, {
-          color,
-          ...(isBackground && { weight: 1, opacity: 0.45 }),
-          dashArray: style === "corridor-choice" ? "2 5" : undefined,
-        }),
+        this.#createOutline(
+          polygons,
+          {
+            color,
+            ...(isBackground && { weight: 1, opacity: 0.45 }),
+            dashArray: style === "corridor-choice" ? "2 5" : undefined,
+          },
+          gridEdges,
+        ),
       ];
     });
     this.#setLayers("scene", [...loadLayers, ...overlayLayers]);
@@ -213,9 +219,12 @@ export class MapView {
     );
   }
 
-  #createOutline(polygons, style) {
+  #createOutline(polygons, style, omittedEdges = new Map()) {
     const options = { renderer: this.#cellRenderer, interactive: false, weight: 2, ...style };
-    return leaflet.polyline(listOuterEdges(polygons), options);
+    const edges = [...findOuterEdges(polygons)]
+      .filter(([key]) => !omittedEdges.has(key))
+      .map(([, edge]) => edge);
+    return leaflet.polyline(edges, options);
   }
 
   /** Replaces the group `name`. A read that completes after the page has ended draws nothing. */

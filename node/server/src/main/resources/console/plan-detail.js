@@ -2,6 +2,7 @@
 
 import { readPlan } from "./api.js";
 import { cacheResults } from "./cache.js";
+import { convertCell, countCells } from "./cells.js";
 import { getServiceMillis } from "./clock.js";
 import { createClosureCard } from "./closure-detail.js";
 import {
@@ -53,9 +54,14 @@ export function describeConflict({ rule, network, cell, layer, slot_start: slot,
   ]);
 }
 
-function describeClosures(closedParts) {
-  const ids = [...new Set(closedParts.map(({ plan }) => plan))];
-  return createNotice("Do not take off: the airspace is closed by ", createPlanLinks(ids));
+function describeClosures({ closed, denial }) {
+  const ids = [...new Set(closed.map(({ plan }) => plan))];
+  return createNotice(
+    denial === "closed"
+      ? "Do not take off: the airspace is closed by "
+      : "This flight may cross airspace that is closed by ",
+    createPlanLinks(ids),
+  );
 }
 
 function createPartTable({ reservations = [], constraints = [] }, airspace) {
@@ -65,14 +71,18 @@ function createPartTable({ reservations = [], constraints = [] }, airspace) {
     const [cell] = listCells(part, airspace);
     return [
       [description, part.reason && createNote(createUserText(part.reason))],
-      createMapLink(formatWindow(part), cell, isOngoing ? undefined : part.start),
+      createMapLink(
+        formatWindow(part),
+        cell && convertCell(cell),
+        isOngoing ? undefined : part.start,
+      ),
     ];
   };
   const rows = [
     ...constraints.map((constraint) => createRow(describeConstraint(constraint), constraint)),
     ...reservations.map((part) =>
       createRow(
-        `Reserve ${formatQuantity(part.cells.length, "cell")}, layers ${part.layers.join(", ")}`,
+        `Reserve ${formatQuantity(countCells(part.cells), "cell")}, layers ${part.layers.join(", ")}`,
         part,
       ),
     ),
@@ -167,7 +177,7 @@ export class PlanDetail {
       createCard(
         title,
         entry.replaced_by && createNotice(await describeReplacement(entry)),
-        entry.denial === "closed" && describeClosures(entry.closed),
+        entry.closed?.length > 0 && describeClosures(entry),
         entry.review && createNotice(describeReview(entry.review)),
         isExplainable && (await this.#loadExplanation(entry.id)).cloneNode(true),
       ),

@@ -18,6 +18,7 @@ const REVIEW_REFERENCE = /^(dismissed|revised as [0-9a-f]{48})( after [0-9a-f]{1
 /** The label and kind of an active flight's badge, by the `denial` of its clearance. */
 const BADGE_BY_DENIAL = {
   closed: ["not cleared", "excluded"],
+  unmerged_part: ["not cleared, unmerged part", "excluded"],
   ended: ["admitted, ended", "inactive"],
   replaced: ["holds no airspace", "inactive"],
   unknown: ["clearance unknown", "quarantined"],

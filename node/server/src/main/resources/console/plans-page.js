@@ -149,7 +149,7 @@ export class PlansPage {
 
   #saveUrl() {
     history.replaceState(
-      null,
+      history.state,
       "",
       formatPageUrl("plans", { id: this.#selectedId, ...this.#search }),
     );

@@ -63,7 +63,7 @@ export class QuarantinePage {
       entry &&
       (this.#identity.isAuthority || entry.operator === this.#identity.operator) &&
       (await needsReview(entry)) &&
-      createReviewForm(entry, this.#identity, this.#outcome, onReview)
+      createReviewForm(entry, this.#outcome, onReview)
     );
   }
 

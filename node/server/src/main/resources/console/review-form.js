@@ -19,20 +19,14 @@ function createDraft(plan) {
 
 function parseDraft(text) {
   try {
-    return JSON.parse(text);
+    return JSON.parse(text) || {};
   } catch (error) {
     throw new Error(`The plan is not valid JSON: ${error.message}`);
   }
 }
 
-/** A dry run must have the caller's name, also for the authority. */
-async function checkRevision(plan, owner, { operator }) {
-  if (plan.operator !== owner) {
-    throw new Error(
-      `operator is "${plan.operator}", expected "${owner}" as in the quarantined plan.`,
-    );
-  }
-  const answer = await callApi("/v1/plans/check", { body: { ...plan, operator } });
+async function checkRevision(id, plan) {
+  const answer = await callApi(`/v1/plans/${id}/review/check`, { body: plan });
   const isSaved = await readPlan(answer.id).catch(ignoreStatus(404));
   const prefix = isSaved
     ? ["Change the reference: this repeats the saved plan ", createPlanLink(answer.id), ", "]
@@ -52,7 +46,7 @@ export async function needsReview({ status, review }) {
 }
 
 /** Shows the results in `outcome`, and calls `onReview` after each attempt to review. */
-export function createReviewForm({ id, plan }, identity, outcome, onReview) {
+export function createReviewForm({ id, plan }, outcome, onReview) {
   const draftKey = `skyway-draft-${id}`;
   const oninput = () => {
     sessionStorage.setItem(draftKey, editor.value);
@@ -94,7 +88,7 @@ export function createReviewForm({ id, plan }, identity, outcome, onReview) {
       "div",
       { class: "toolbar" },
       createAction("Check", { id: "check-revision" }, () =>
-        checkRevision(parseDraft(editor.value), plan.operator, identity),
+        checkRevision(id, parseDraft(editor.value)),
       ),
       createAction("File revision", { id: "file-revision", class: "primary" }, () =>
         postReview({ action: "revise", plan: parseDraft(editor.value) }),

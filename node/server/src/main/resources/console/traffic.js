@@ -1,6 +1,7 @@
 // Estimates where the traffic is, from the newest admitted plans.
 
 import { callApi } from "./api.js";
+import { convertCell } from "./cells.js";
 import { getServiceMillis } from "./clock.js";
 import { computeCentroid, findPlaceName, formatCoordinates, loadGeography } from "./geography.js";
 import { listRecentPlans } from "./recent-plans.js";
@@ -9,7 +10,7 @@ const SAMPLED_PLAN_COUNT = 1000;
 
 /** Plans are grouped by their H3 ancestor of this resolution, which is about 120 km across. */
 const GROUP_RESOLUTION = 3;
-const GROUP_SHIFT = BigInt(3 * (15 - GROUP_RESOLUTION));
+
 const MAX_GROUP_COUNT = 60;
 
 /** Returns the groups in descending order of size. */
@@ -21,7 +22,7 @@ function groupItems(items, getKey) {
 
 async function locateGroup(parts, cities) {
   const [[{ cells }]] = groupItems(parts, (part) => part.cells[0]);
-  const { center } = await callApi("/v1/grid", { query: { center: cells[0] } });
+  const { center } = await callApi("/v1/grid", { query: { center: convertCell(cells[0]) } });
   const point = computeCentroid(center);
   const startTimes = parts
     .map(({ start }) => Date.parse(start))
@@ -57,7 +58,7 @@ export async function sampleTraffic() {
         .slice(0, 1),
     );
   const groups = await Promise.all(
-    groupItems(parts, ({ cells }) => BigInt(`0x${cells[0]}`) >> GROUP_SHIFT)
+    groupItems(parts, ({ cells }) => convertCell(cells[0], GROUP_RESOLUTION))
       .slice(0, MAX_GROUP_COUNT)
       .map((group) => locateGroup(group, cities)),
   );

@@ -1,5 +1,7 @@
 package com.nightjar.skyway.cli.user;
 
+import com.nightjar.skyway.api.PlanAnswer;
+import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.client.InactivePlanException;
@@ -46,45 +48,33 @@ final class AreaClosure {
     this.window = window;
   }
 
-  /** Returns the ids of the freezes, all active. Admitted flights never exclude a freeze. */
-  List<PlanId> freezeArea(String reason) {
-    List<Plan> freezes =
-        PlanSplitter.createConstraintPlans(
-            operator,
-            reference,
-            List.of(
-                new Constraint.Freeze(
-                    new Constraint.Terms(window, null, reason),
-                    cells,
-                    Constraint.Freeze.ALL_LAYERS)));
-    List<CompletableFuture<SubmitAnswer>> answers =
-        freezes.stream().map(client::submitPlanAsync).toList();
-    List<PlanId> ids = new ArrayList<>();
-    List<PlanId> undecidedIds = new ArrayList<>();
-    RequestException failure = null;
-    for (int index = 0; index < freezes.size(); index++) {
-      try {
-        SubmitAnswer answer = joinAnswer(answers.get(index));
-        Withdrawals.requireAdmitted("freeze", answer);
-        ids.add(answer.id());
-      } catch (RequestException error) {
-        boolean isUndecided = error.getCode() == ErrorCode.OUTCOME_UNKNOWN;
-        if (isUndecided) {
-          undecidedIds.add(client.computePlanId(freezes.get(index)));
-        }
-        if (isUndecided || failure == null) {
-          failure = error;
-        }
+  /** Returns the active freeze, whose window includes that of any earlier run. */
+  PlanAnswer freezeArea(String reason) {
+    Constraint freeze =
+        new Constraint.Freeze(new Constraint.Terms(window, null, reason), cells, Constraint.Freeze.ALL_LAYERS);
+    Plan plan = new Plan(operator, reference, 1, Noise.UNSTATED, false, List.of(), List.of(freeze), List.of());
+    PlanAnswer answer = submitFreeze(client, plan);
+    if (!Boolean.TRUE.equals(answer.active())) {
+      throw RequestException.createInvalid(
+          "freeze %s was cancelled while the command ran, so the area is open; run the command again to close it",
+          answer.id());
+    }
+    return answer;
+  }
+
+  /** Calls {@link SkywayClient#closeArea}, and names the plan if the outcome is unknown. */
+  static PlanAnswer submitFreeze(SkywayClient client, Plan plan) {
+    try {
+      return client.closeArea(plan);
+    } catch (RequestException error) {
+      if (error.getCode() != ErrorCode.OUTCOME_UNKNOWN) {
+        throw error;
       }
-    }
-    if (failure != null) {
       throw new RequestException(
-          failure.getCode(),
-          failure.getMessage()
-              + (ids.isEmpty() ? "" : "; these freezes are active: " + ids)
-              + (undecidedIds.isEmpty() ? "" : "; these freezes may be active: " + undecidedIds));
+          ErrorCode.OUTCOME_UNKNOWN,
+          "%s; freeze %s may be active, so run the command again"
+              .formatted(error.getMessage(), client.computePlanId(plan)));
     }
-    return ids;
   }
 
   /**
@@ -99,13 +89,7 @@ final class AreaClosure {
     if (startNanos >= window.endNanos()) {
       return List.of();
     }
-    Map<String, ListedPlan> plansByPosition = new TreeMap<>();
-    for (CellSet part : PlanSplitter.splitCells(cells, PlanValidator.MAX_QUERY_CELL_COUNT)) {
-      client
-          .listActivePlans(part, new Window(startNanos, window.endNanos()), AreaSelection.CELLS)
-          .forEach(plan -> plansByPosition.put(plan.position(), plan));
-    }
-    return List.copyOf(plansByPosition.values());
+    return client.listActivePlans(cells, new Window(startNanos, window.endNanos()), AreaSelection.CELLS);
   }
 
   boolean reservesArea(ListedPlan listed) {
@@ -129,24 +113,5 @@ final class AreaClosure {
     return airspace.getStartSlot(otherWindow) < airspace.getEndSlot(window)
         && airspace.getStartSlot(window) < airspace.getEndSlot(otherWindow)
         && otherCells.stream().anyMatch(cells::contains);
-  }
-
-  private SubmitAnswer joinAnswer(CompletableFuture<SubmitAnswer> future) {
-    try {
-      return future.join();
-    } catch (CompletionException error) {
-      if (error.getCause() instanceof InactivePlanException inactive) {
-        // A concurrent run of the command may have cancelled it in favour of its own.
-        List<PlanId> activeIds =
-            listActivePlans().stream().filter(this::freezesArea).map(ListedPlan::id).toList();
-        throw RequestException.createInvalid(
-            "the identical freeze %s was cancelled, so %s; choose another --reference",
-            inactive.getId(),
-            activeIds.isEmpty()
-                ? "the area is open"
-                : "only these freezes are active in the area: " + activeIds);
-      }
-      throw error.getCause() instanceof RuntimeException cause ? cause : error;
-    }
   }
 }

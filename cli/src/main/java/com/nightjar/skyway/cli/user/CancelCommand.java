@@ -1,5 +1,6 @@
 package com.nightjar.skyway.cli.user;
 
+import com.nightjar.skyway.model.Closures;
 import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.cli.ConnectionOptions;
@@ -44,8 +45,18 @@ public final class CancelCommand implements Callable<Integer> {
                 .toList();
         targets = active.isEmpty() ? findEarlierTargets(client, targets) : active;
       }
-      return ChangeSubmitter.submitChange(client, buildCancellation(targets), output);
+      List<PlanId> ids =
+          targets.stream().flatMap(target -> resolveTarget(client, target).stream()).distinct().toList();
+      return ChangeSubmitter.submitChange(
+          client, buildCancellation(targets).withEffects(List.of(), List.of(), ids), output);
     }
+  }
+
+  /** The id of a closure also names the freezes of its repetitions. */
+  private static List<PlanId> resolveTarget(SkywayClient client, PlanAnswer target) {
+    return target.plan() instanceof Plan plan && Closures.findOnlyFreeze(plan) != null
+        ? client.readClosure(target.id()).plans()
+        : List.of(target.id());
   }
 
   private Plan buildCancellation(List<PlanAnswer> targets) {

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.cli.user;
 
+import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.cli.ConnectionOptions;
 import com.nightjar.skyway.cli.user.Withdrawals.FlightState;
@@ -104,39 +105,24 @@ public final class CloseAreaCommand implements Callable<Integer> {
                   reference, "closure " + Cells.formatCell(cells.getCell(0))),
               cells,
               window);
-      UndecidedFreezeFile undecidedFile =
-          new UndecidedFreezeFile(
-              connection.getSessionFile(),
-              List.of(owner, String.valueOf(reference), reason, cells, times.formatOptions()),
-              output);
-      undecidedFile.addWindow(window);
-      List<PlanId> freezes;
-      try {
-        freezes = closure.freezeArea(reason);
-      } catch (RequestException error) {
-        if (error.getCode() != ErrorCode.OUTCOME_UNKNOWN) {
-          undecidedFile.removeWindow(window);
-        }
-        throw error;
-      }
+      PlanAnswer freeze = closure.freezeArea(reason);
+      Window frozen = Objects.requireNonNull(freeze.plan()).constraints().getFirst().window();
       try {
         Withdrawals withdrawals = closure.createWithdrawals();
         List<ListedPlan> plans = closure.listActivePlans();
         List<Flight> flights = processFlights(closure, withdrawals, plans);
-        List<PlanId> cancelledIds =
-            new RepeatedFreezes(client, times).cancelEarlierFreezes(plans, freezes, undecidedFile);
         List<Freeze> otherFreezes =
             plans.stream()
-                .filter(plan -> !cancelledIds.contains(plan.id()))
-                .filter(plan -> closure.freezesArea(plan) && !freezes.contains(plan.id()))
+                
+                .filter(plan -> closure.freezesArea(plan) && !plan.id().equals(freeze.id()))
                 .map(plan -> new Freeze(plan.id(), plan.operator(), plan.reference()))
                 .toList();
         printReport(
             new Report(
-                cells.size(), times.getStart(), times.getEnd(), freezes, otherFreezes, flights));
+                cells.size(), Instant.EPOCH.plusNanos(frozen.startNanos()), Instant.EPOCH.plusNanos(frozen.endNanos()), List.of(freeze.id()), otherFreezes, flights));
         withdrawals.requireComplete();
       } catch (RuntimeException error) {
-        output.printWarning("the area is frozen by " + freezes + ", but its flights may remain");
+        output.printWarning("the area is frozen by " + freeze.id() + ", but its flights may remain");
         throw error;
       }
     }
@@ -197,7 +183,7 @@ public final class CloseAreaCommand implements Callable<Integer> {
 
   private void printReport(Report report) {
     List<String> lines = new ArrayList<>();
-    lines.add("%d cell(s) are frozen %s".formatted(report.cellCount(), times.formatWindow()));
+    lines.add("%d cell(s) are frozen from %s to %s".formatted(report.cellCount(), report.start(), report.end()));
     lines.add(
         "to reopen them: skyway cancel "
             + report.freezes().stream().map(PlanId::toString).collect(Collectors.joining(" ")));

@@ -62,57 +62,20 @@ public final class DeclareCommand implements Callable<Integer> {
               PlanSplitter.appendSuffix(flight.reference(), " (contingency)"),
               answer.id(),
               freeze);
-      UndecidedFreezeFile undecidedFile =
-          new UndecidedFreezeFile(
-              connection.getSessionFile(),
-              List.of(answer.id(), reason, freeze.cells(), times.formatOptions()),
-              output);
-      undecidedFile.addWindow(freeze.window());
-      int exitCode;
-      try {
-        exitCode = ChangeSubmitter.submitChange(client, declaration, output);
-      } catch (RequestException error) {
-        undecidedFile.removeWindow(freeze.window());
-        throw error;
-      }
-      if (exitCode == CommandLine.ExitCode.OK) {
-        cancelEarlierDeclarations(
-            client, client.computePlanId(declaration), answer.id(), freeze, undecidedFile);
-      } else if (exitCode != Output.EXIT_UNDECIDED) {
-        undecidedFile.removeWindow(freeze.window());
-      }
-      return exitCode;
+      return printDeclaration(AreaClosure.submitFreeze(client, declaration));
     }
   }
 
-  /** The declaration is saved, so no failure is a refusal. */
-  private void cancelEarlierDeclarations(
-      SkywayClient client,
-      PlanId id,
-      PlanId flightId,
-      Constraint.Freeze freeze,
-      UndecidedFreezeFile undecidedFile) {
-    try {
-      List<ListedPlan> plans =
-          client.listActivePlans(freeze.cells(), freeze.window(), AreaSelection.CELLS);
-      List<PlanId> cancelledIds =
-          new RepeatedFreezes(client, times)
-              .cancelEarlierFreezes(plans, List.of(id), undecidedFile);
-      for (ListedPlan listed : plans) {
-        if (!listed.id().equals(id)
-            && !cancelledIds.contains(listed.id())
-            && listed.plan() instanceof Plan plan
-            && flightId.equals(plan.options().contingencyFor())) {
-          output.printWarning(
-              "declaration %s of this flight also stays active until it ends or is cancelled"
-                  .formatted(listed.id()));
-        }
-      }
-    } catch (RequestException error) {
-      throw new RequestException(
-          ErrorCode.OUTCOME_UNKNOWN,
-          "declaration %s is active, and that of an earlier run may be too: %s"
-              .formatted(id, String.valueOf(error.getMessage())));
+  private int printDeclaration(PlanAnswer answer) {
+    Plan plan = Objects.requireNonNull(answer.plan());
+    String label = PlanText.formatLabel(plan.operator(), plan.reference());
+    if (answer.replacedBy() instanceof PlanId replacement) {
+      output.printAnswer(answer, PlanText.describeInactive(answer.id(), label, replacement, answer.current()));
+      return Output.EXIT_NOT_ADMITTED;
     }
+    List<String> lines = PlanText.describeVerdict(answer.id(), label, answer.status(), answer.conflict());
+    lines.addAll(PlanText.describeContent(plan));
+    output.printAnswer(answer, lines);
+    return Output.getExitCode(answer.status());
   }
 }

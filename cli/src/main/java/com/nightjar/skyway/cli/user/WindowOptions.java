@@ -50,7 +50,7 @@ final class WindowOptions {
   }
 
   Instant getEnd() {
-    return resolveEnd(now);
+    return end == null ? getStart().plus(defaultDuration) : end.resolveTime(now);
   }
 
   Window createWindow() {
@@ -61,27 +61,6 @@ final class WindowOptions {
     return new Window(
         ChronoUnit.NANOS.between(Instant.EPOCH, getStart()),
         ChronoUnit.NANOS.between(Instant.EPOCH, getEnd()));
-  }
-
-  /** Returns whether these options gave {@code window} at an earlier time. */
-  boolean matchesEarlierRun(Window window) {
-    Instant earlierStart = Instant.EPOCH.plusNanos(window.startNanos());
-    Instant earlierEnd = Instant.EPOCH.plusNanos(window.endNanos());
-    Duration age =
-        Collections.max(List.of(earlierStart.until(getStart()), earlierEnd.until(getEnd())));
-    Instant earlierNow = now.minus(age);
-    return age.isPositive()
-        && start.resolveTime(earlierNow).equals(earlierStart)
-        && resolveEnd(earlierNow).equals(earlierEnd);
-  }
-
-  private Instant resolveEnd(Instant time) {
-    return end == null ? start.resolveTime(time).plus(defaultDuration) : end.resolveTime(time);
-  }
-
-  /** Returns a text that is equal for the repetitions of one command. */
-  String formatOptions() {
-    return start.resolveTime(Instant.EPOCH) + " " + resolveEnd(Instant.EPOCH);
   }
 
   String formatWindow() {

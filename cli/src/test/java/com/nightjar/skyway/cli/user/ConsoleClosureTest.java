@@ -1,5 +1,8 @@
 package com.nightjar.skyway.cli.user;
 
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.stream.Collectors;
 import static com.nightjar.skyway.api.PlanStatus.ADMITTED;
 import static com.nightjar.skyway.api.PlanStatus.EXCLUDED;
 import static com.nightjar.skyway.cli.user.ConsoleFixture.formatConstraint;
@@ -59,7 +62,7 @@ final class ConsoleClosureTest {
 
   @BeforeEach
   void openClosureForm() throws Exception {
-    cell = Cells.H3.latLngToCell(32.6, -97 + 0.03 * areaCount++, 9);
+    cell = Cells.H3.latLngToCell(32.5, -97 + 0.03 * areaCount++, 9);
     fixture.signIn(browser, 0, "authority", "airspace?center=" + Cells.formatCell(cell));
     browser.waitForText("#cell-panel", "No flight");
     ConsoleFixture.installFaults(browser);
@@ -166,14 +169,132 @@ final class ConsoleClosureTest {
 
   @Test
   void saysThatAnotherClosureRemains() throws Exception {
-    String freeze = "\"freeze\", \"cells\": [\"%s\"]".formatted(Cells.formatCell(cell));
-    fixture.submitPlan("authority", "flood", ADMITTED, formatConstraint(freeze));
-    PlanId id = fixture.submitPlan("authority", "fire", ADMITTED, formatConstraint(freeze));
-    browser.evaluateScript("location.hash = '#/plans?id=%s'".formatted(id));
-    browser.findElement("#reopen").click();
-    browser.acceptDialog("Withdraw this plan");
+    submitFreeze("flood", Instant.now(), fixture.slotStart);
+    showPlan(submitFreeze("fire", Instant.now(), fixture.slotStart));
+
+    reopenArea();
+
     assertThat(browser.waitForText("#plan-detail", "holds no airspace", "stays closed by"))
         .doesNotContain("reopened");
+  }
+
+  @Test
+  void leavesOneClosureAfterReload() throws Exception {
+    closeArea("fire", "Freeze of 37 cells");
+    waitForFiling();
+    browser.driver.navigate().refresh();
+    browser.waitForText("#cell-panel", "Closed until reopened");
+    browser.findElement("#closure-form summary").sendKeys(Keys.ENTER);
+    closeArea("fire", "Freeze of 37 cells");
+    waitForFiling();
+
+    assertThat(listClosures(Instant.now())).hasSize(1);
+  }
+
+  @Test
+  void showsAndReopensWholeClosureOfCompactedCells() throws Exception {
+    cell = Cells.H3.latLngToCell(35, -101, 9);
+    String cells =
+        Cells.H3.gridDisk(cell, 80).stream().map(Cells::formatCell).collect(Collectors.joining("\", \""));
+    PlanId flight =
+        fixture.submitPlan(
+            "acme", "inside", ADMITTED, formatFlight(0).replace(formatRing(0), "[\"%x\"]".formatted(cell)));
+    PlanId id =
+        fixture.submitPlan(
+            "authority", "wide", ADMITTED, formatConstraint("\"freeze\", \"cells\": [\"%s\"]".formatted(cells)));
+    browser.driver.executeScript(
+"""
+          const color = getComputedStyle(document.documentElement).getPropertyValue("--freeze");
+          const { beginPath, lineTo, stroke } = CanvasRenderingContext2D.prototype;
+          window.freezeEdgeCount = 0;
+          Object.assign(CanvasRenderingContext2D.prototype, {
+            beginPath() { this.edgeCount = 0; beginPath.call(this); },
+            lineTo(x, y) { this.edgeCount++; lineTo.call(this, x, y); },
+            stroke() { freezeEdgeCount += this.strokeStyle === color ? this.edgeCount : 0; stroke.call(this); },
+          });
+          """);
+
+    showFixtureSlot();
+    browser.waitForText("#slot-panel", "Freeze of 19,441 cells");
+    browser.waitForText("#cell-panel", "Closed until");
+    browser.driver.executeAsyncScript("requestAnimationFrame(() => setTimeout(arguments[0]))");
+    assertThat(browser.evaluateScript("freezeEdgeCount")).isEqualTo("0");
+    cell = Cells.H3.gridRingUnsafe(cell, 80).getFirst();
+    showFixtureSlot();
+    browser.waitForScript("freezeEdgeCount > 0", "true");
+
+    showPlan(id);
+    browser.waitForText("#plan-detail tr[data-key='%s']".formatted(flight), "not cleared");
+    reopenArea();
+    browser.waitForText("#plan-detail", "reopened");
+    assertThat(listClosures(fixture.slotStart)).isEmpty();
+  }
+
+  @Test
+  void countsDescendantsOfHexagonsAndPentagons() {
+    List<Long> parents = new ArrayList<>(Cells.H3.getPentagons(4));
+    parents.addAll(Cells.H3.getRes0Cells());
+    parents.addAll(Cells.H3.cellToChildren(parents.getFirst(), 5));
+
+    Object counts =
+        browser.driver.executeAsyncScript(
+            "import('/console/cells.js').then(({ countCells }) => arguments[0].map((cell) => countCells([cell]))).then(arguments[1])",
+            parents.stream().map(Cells::formatCell).toList());
+
+    assertThat(counts).isEqualTo(parents.stream().map(parent -> Cells.H3.cellToChildrenSize(parent, 9)).toList());
+  }
+
+  @Test
+  void givesTheDateOfALaterClosureOfAReopenedArea() throws Exception {
+    Instant laterStart = fixture.slotStart.plus(Duration.ofDays(21));
+    submitFreeze("air show", laterStart, laterStart.plus(Duration.ofDays(1)));
+    showPlan(submitFreeze("fire", Instant.now(), laterStart.plus(Duration.ofDays(2))));
+
+    reopenArea();
+
+    assertThat(browser.waitForText("#plan-detail", "reopened", "will be closed by", formatTime(laterStart)))
+        .doesNotContain("stays closed");
+  }
+
+  @Test
+  void namesAFreezeInForceOnThePageOfAnEndedClosure() throws Exception {
+    Instant now = Instant.now();
+    submitFreeze("flood", now.minusSeconds(900), now.plusSeconds(3600));
+
+    showPlan(submitFreeze("fire", now.minusSeconds(1200), now.minusSeconds(600)));
+
+    browser.waitForText("#plan-detail", "This closure has ended", "stays closed by");
+  }
+
+  @Test
+  void namesAClosedCorridorOnThePageOfACancelledClosure() throws Exception {
+    cell = Cells.H3.gridRingUnsafe(ConsoleFixture.CELL, 14).getFirst();
+    long startSeconds = fixture.slotStart.until(Instant.now()).toSeconds();
+    PlanId corridorClosure =
+        fixture.submitPlan(
+            "authority",
+            "works",
+            ADMITTED,
+            "\"constraints\": [{\"type\": \"corridor_closure\", \"corridors\": [\"c2\"], \"start\": %d, \"end\": 0}]"
+                .formatted(startSeconds));
+    showPlan(submitFreeze("fire", Instant.now(), fixture.slotStart));
+
+    reopenArea();
+
+    browser.waitForText("#plan-detail", "closure withdrawn", "stays closed by");
+    fixture.submitPlan("authority", "over", ADMITTED, formatTarget(corridorClosure));
+  }
+
+  @Test
+  void saysThatACellIsClosedUntilTheLastSlotOfConsecutiveFreezes() throws Exception {
+    Instant start = fixture.slotStart;
+    submitFreeze("first", start, start.plusSeconds(72));
+    submitFreeze("second", start.plusSeconds(150), start.plusSeconds(612));
+    submitFreeze("after a gap", start.plusSeconds(720), start.plusSeconds(900));
+
+    showFixtureSlot();
+
+    browser.waitForText("#cell-panel .notice", "Closed until " + formatTime(start.plusSeconds(660)));
   }
 
   @Test
@@ -213,7 +334,9 @@ final class ConsoleClosureTest {
     browser.waitForText(row.formatted(flight), "not cleared");
     assertThat(browser.waitForText(row.formatted(emergency), "rescue"))
         .doesNotContain("not cleared");
-  }
+ showPlan(emergency);
+ browser.waitForText("#plan-detail", "may cross airspace that is closed by");
+ }
 
   @Test
   void showsTheConfiguredCapacityOfTheSelectedSlot() throws Exception {
@@ -287,6 +410,28 @@ final class ConsoleClosureTest {
         """,
         Cells.formatCell(cell));
     assertThat(browser.waitForText("#cell-panel", "Corridors")).contains("new-lane");
+  }
+
+  private PlanId submitFreeze(String reference, Instant start, Instant end) throws Exception {
+    return fixture.submitPlan(
+        "authority",
+        reference,
+        ADMITTED,
+        "\"constraints\": [{\"type\": \"freeze\", \"cells\": [\"%x\"], \"start\": %d, \"end\": %d}]"
+            .formatted(cell, fixture.slotStart.until(start).toSeconds(), fixture.slotStart.until(end).toSeconds()));
+  }
+
+  private static void showPlan(PlanId id) {
+    browser.evaluateScript("location.hash = '#/plans?id=%s'".formatted(id));
+  }
+
+  private static void reopenArea() throws InterruptedException {
+    browser.findElement("#reopen").click();
+    browser.acceptDialog("Withdraw this plan");
+  }
+
+  private static String formatTime(Instant time) {
+    return time.toString().replace('T', ' ').replace("Z", "");
   }
 
   private void showFixtureSlot() {

@@ -117,7 +117,7 @@ final class ConsoleFixture {
             status.replication.service_micros += faults.serviceShiftMicros;
             return Response.json(status);
           }
-          if (url.startsWith("/v1/plans?")) {
+          if (url.startsWith("/v1/closures?")) {
             await faults.onAnswer?.();
           }
           return response;

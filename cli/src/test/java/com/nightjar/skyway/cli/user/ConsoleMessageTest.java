@@ -1,5 +1,8 @@
 package com.nightjar.skyway.cli.user;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.openqa.selenium.By;
+import org.junit.jupiter.params.provider.CsvSource;
 import static com.nightjar.skyway.api.PlanStatus.ADMITTED;
 import static com.nightjar.skyway.api.PlanStatus.QUARANTINED;
 import static com.nightjar.skyway.cli.user.ConsoleFixture.QUARANTINED_CONSTRAINT;
@@ -57,7 +60,50 @@ final class ConsoleMessageTest {
         "arguments[0].value = arguments[0].value.replace('city', 'acme')",
         browser.findElement("#revision"));
     browser.findElement("#check-revision").sendKeys(Keys.ENTER);
-    browser.waitForText("#revision-outcome", "expected \"city\"");
+    browser.waitForText("#revision-outcome", "expected that of the quarantined plan, \"city\"");
+  }
+
+  @Test
+  void checksARevisionInTheNameOfItsOperator() throws Exception {
+    PlanId foreignId = fixture.submitPlan("acme", "foreign", ADMITTED, formatFlight(2));
+    fixture.signIn(browser, 0, "inspector", "quarantine?id=" + quarantinePlan("owned"));
+
+    checkEditedRevision("plan.reference = 'owned'");
+    browser.waitForText("#revision-outcome", "repeats the saved plan");
+
+    checkEditedRevision("plan.constraints[0].corridors.pop(); plan.replaces = ['%s']".formatted(foreignId));
+    browser.waitForText("#revision-outcome .error", "another operator");
+  }
+
+  @Test
+  void hidesSearchInHistoryFromNextUser() throws Exception {
+    fixture.signIn(browser, 0, "acme", "plans?text=private");
+    browser.waitForText("#plan-list", "None.");
+    browser.driver.findElement(By.linkText("Cluster")).click();
+    browser.findElement("#sign-out").click();
+    ConsoleFixture.submitToken(browser, fixture.signToken("pilot"));
+    browser.waitForText("#identity", "pilot");
+
+    browser.driver.navigate().back();
+
+    browser.waitForText("#plan-list", "Recent plans");
+    assertThat(browser.driver.getCurrentUrl()).doesNotContain("private");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"inspector, true", "city, false"})
+  void keepsDraftAfterTokenExpiryOnlyForItsAuthor(String nextOperator, boolean isKept) throws Exception {
+    String fragment = "quarantine?id=" + quarantinePlan("draft for " + nextOperator);
+    fixture.signIn(browser, 0, "inspector", fragment);
+    browser.enterText("#revision", "unsent");
+
+    browser.evaluateScript(
+        "import('/console/api.js').then((api) => api.apiEvents.dispatchEvent(new CustomEvent('unauthenticated', { detail: new Error('expired') })))");
+    ConsoleFixture.submitToken(browser, fixture.signToken(nextOperator));
+    browser.waitForText("#identity", nextOperator);
+    browser.evaluateScript("location.hash = '#/%s'".formatted(fragment));
+
+    assertThat(browser.findElement("#revision").getDomProperty("value").equals("unsent")).isEqualTo(isKept);
   }
 
   @Test
@@ -129,6 +175,14 @@ final class ConsoleMessageTest {
         "\"tokens_revoked_before\": \"%s\""
             .formatted(Instant.now().plusSeconds(1).truncatedTo(ChronoUnit.SECONDS)));
     browser.waitForText("main .error", "The token was revoked");
+  }
+
+  /** {@code edit} is JavaScript that changes {@code plan}. */
+  private static void checkEditedRevision(String edit) {
+    browser.driver.executeScript(
+        "const plan = JSON.parse(arguments[0].value); %s; arguments[0].value = JSON.stringify(plan)".formatted(edit),
+        browser.findElement("#revision"));
+    browser.findElement("#check-revision").sendKeys(Keys.ENTER);
   }
 
   private static PlanId quarantinePlan(String reference) throws Exception {

@@ -176,138 +176,6 @@ class ExitCodeClusterTest {
   }
 
   @Test
-  void repeatedClosureLeavesOneFreezeAndKeepsOtherClosures() throws Exception {
-    Plan label = SecureCluster.createFlight("authority", "fire", 46, 1, false);
-    cluster.runAs("authority", "close-area", "--at=46,-100", "--reference=fire", "--end=+1h");
-    PlanId otherId = clients.listActiveIds(label).getFirst();
-    String[] command = {"close-area", "--at=46,-100", "--reference=fire", "--end=+2h"};
-    runWithLostAnswer("authority", command);
-
-    assertThat(cluster.runAs("authority", command).exitCode()).isZero();
-
-    assertThat(clients.listActiveIds(label)).hasSize(2).contains(otherId);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void delayedRequestOfEarlierRunLeavesNoSecondFreeze(
-      boolean isDeclaration, @TempDir Path directory) throws Exception {
-    Plan flight = createAirborneFlight(isDeclaration ? 57 : 58);
-    String operator = isDeclaration ? flight.operator() : "authority";
-    String sessionOption = "--session-file=" + directory.resolve("sessions");
-    String[] command =
-        isDeclaration
-            ? new String[] {
-              "declare", clients.submitPlan(flight).id().toString(), "--at=57,-100", sessionOption
-            }
-            : new String[] {"close-area", "--at=58,-100", "--end=+2h", sessionOption};
-    List<Plan> delayedPlans = new CopyOnWriteArrayList<>();
-    SubmissionProxy proxy =
-        clients.createProxy(
-            operator,
-            plan -> {
-              delayedPlans.add(plan);
-              throw SubmissionProxy.createFailure(ErrorCode.OUTCOME_UNKNOWN);
-            });
-    for (int index = 0; index < 2; index++) {
-      assertThat(proxy.runCommand(command).exitCode()).isEqualTo(Output.EXIT_UNDECIDED);
-      Thread.sleep(Duration.ofMillis(1500));
-    }
-
-    assertThat(clients.createProxy(operator, _ -> {}).runCommand(command).exitCode()).isZero();
-
-    assertThat(delayedPlans)
-        .isNotEmpty()
-        .allSatisfy(plan ->
-            assertThatThrownBy(() -> clients.submitPlan(plan))
-                .isInstanceOf(InactivePlanException.class));
-    assertThat(clients.listActiveIds(delayedPlans.getFirst())).hasSize(1);
-    assertThat(directory).isEmptyDirectory();
-  }
-
-  /** The repetition gets the files that existed while the first request was in transit. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void delayedRequestOfKilledRunLeavesNoSecondFreeze(boolean isDeclaration, @TempDir Path directory)
-      throws Exception {
-    Plan flight = createAirborneFlight(isDeclaration ? 71 : 72);
-    String operator = isDeclaration ? flight.operator() : "authority";
-    Path sessionDirectory = Files.createDirectory(directory.resolve("running"));
-    Path snapshotDirectory = directory.resolve("killed");
-    String sessionOption = "--session-file=" + sessionDirectory.resolve("sessions");
-    String[] command =
-        isDeclaration
-            ? new String[] {
-              "declare", clients.submitPlan(flight).id().toString(), "--at=71,-100", sessionOption
-            }
-            : new String[] {"close-area", "--at=72,-100", "--end=+2h", sessionOption};
-    List<Plan> delayedPlans = new CopyOnWriteArrayList<>();
-    clients
-        .createProxy(
-            operator,
-            plan -> {
-              if (sessionDirectory.toFile().renameTo(snapshotDirectory.toFile())) {
-                delayedPlans.add(plan);
-              }
-              throw SubmissionProxy.createFailure(ErrorCode.OUTCOME_UNKNOWN);
-            })
-        .runCommand(command);
-    Thread.sleep(Duration.ofMillis(2500));
-    command[command.length - 1] = "--session-file=" + snapshotDirectory.resolve("sessions");
-
-    assertThat(clients.createProxy(operator, _ -> {}).runCommand(command).exitCode()).isZero();
-
-    assertThatThrownBy(() -> clients.submitPlan(delayedPlans.getFirst()))
-        .isInstanceOf(InactivePlanException.class);
-    assertThat(clients.listActiveIds(delayedPlans.getFirst())).hasSize(1);
-  }
-
-  /** The second run starts and ends while the request of the first is in transit. */
-  @Test
-  void closureKeepsRecordOfLaterRun(@TempDir Path directory) throws Exception {
-    String[] command = {
-      "close-area", "--at=73,-100", "--end=+2h", "--session-file=" + directory.resolve("sessions")
-    };
-    List<Plan> delayedPlans = new CopyOnWriteArrayList<>();
-    SubmissionProxy failingProxy =
-        clients.createProxy(
-            "authority",
-            plan -> {
-              delayedPlans.add(plan);
-              throw SubmissionProxy.createFailure(ErrorCode.OUTCOME_UNKNOWN);
-            });
-    assertThat(runOverlappingCommands(failingProxy, command).exitCode()).isZero();
-    Thread.sleep(Duration.ofMillis(1500));
-
-    assertThat(clients.createProxy("authority", _ -> {}).runCommand(command).exitCode()).isZero();
-
-    assertThatThrownBy(() -> clients.submitPlan(delayedPlans.getFirst()))
-        .isInstanceOf(InactivePlanException.class);
-    assertThat(directory).isEmptyDirectory();
-  }
-
-  @Test
-  void overtakenClosureNamesFreezeOfLaterRun(@TempDir Path directory) throws IOException {
-    String[] command = {
-      "close-area",
-      "--at=74,-100",
-      "--end=+2h",
-      "--reference=overtaken",
-      "--session-file=" + directory.resolve("sessions")
-    };
-
-    CommandResult result =
-        runOverlappingCommands(clients.createProxy("authority", _ -> {}), command);
-
-    List<PlanId> activeIds =
-        clients.listActiveIds(SecureCluster.createFlight("authority", "overtaken", 74, 1, false));
-    assertThat(activeIds).hasSize(1);
-    assertThat(result.errors())
-        .contains(activeIds.getFirst().toString())
-        .doesNotContain("the area is open");
-  }
-
-  @Test
   void repeatedDeclarationCancelsSavedFreezeThatIsNotYetInForce(@TempDir Path directory)
       throws Exception {
     Plan flight = createAirborneFlight(75);
@@ -336,20 +204,6 @@ class ExitCodeClusterTest {
 
     assertThat(result.exitCode()).as("%s", result).isZero();
     assertThat(clients.listActiveIds(flight.withReference("a (contingency)"))).hasSize(1);
-  }
-
-  @Test
-  void declarationNamesEarlierOneThatStaysInForce() throws IOException {
-    Plan flight = createAirborneFlight(77);
-    String id = clients.submitPlan(flight).id().toString();
-    cluster.runAs(flight.operator(), "declare", id, "--at=77,-100");
-    PlanId earlierId = clients.listActiveIds(flight.withReference("a (contingency)")).getFirst();
-
-    CommandResult result =
-        cluster.runAs(flight.operator(), "declare", id, "--at=77,-100", "--start=+2m");
-
-    assertThat(result.exitCode()).as("%s", result).isZero();
-    assertThat(result.errors()).contains(earlierId.toString());
   }
 
   @Test
@@ -484,25 +338,6 @@ class ExitCodeClusterTest {
             });
     assertThat(proxy.runCommand(command).exitCode()).isEqualTo(Output.EXIT_UNDECIDED);
     Thread.sleep(Duration.ofMillis(1500));
-  }
-
-  /** Runs {@code command} again through {@code laterProxy} before the first request arrives. */
-  private static CommandResult runOverlappingCommands(SubmissionProxy laterProxy, String... command)
-      throws IOException {
-    AtomicBoolean isFirstRequest = new AtomicBoolean(true);
-    return clients
-        .createProxy(
-            "authority",
-            _ -> {
-              if (isFirstRequest.getAndSet(false)) {
-                assertThatNoException()
-                    .isThrownBy(() -> {
-                      Thread.sleep(Duration.ofMillis(1500));
-                      laterProxy.runCommand(command);
-                    });
-              }
-            })
-        .runCommand(command);
   }
 
   private static Plan createAirborneFlight(int latitude) {

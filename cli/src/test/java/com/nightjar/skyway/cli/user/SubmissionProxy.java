@@ -1,5 +1,6 @@
 package com.nightjar.skyway.cli.user;
 
+import java.util.List;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.ErrorAnswer;
@@ -76,7 +77,7 @@ record SubmissionProxy(
     int statusCode = 200;
     Object answer;
     try {
-      if (body != null && exchange.getRequestURI().getPath().equals("/v1/plans")) {
+      if (body != null && List.of("/v1/plans", "/v1/closures").contains(exchange.getRequestURI().getPath())) {
         beforeSubmission.accept(new PlanReader(client.getAirspace().getConfig()).parsePlan(body));
       }
       if (body != null && exchange.getRequestURI().getPath().endsWith("/amend")) {

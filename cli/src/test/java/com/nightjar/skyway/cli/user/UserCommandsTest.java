@@ -340,7 +340,7 @@ class UserCommandsTest {
       AreaClosure closure =
           new AreaClosure(
               authority, "authority", "race", cells, flights.getFirst().findEnclosingWindow());
-      List<PlanId> freezes = closure.freezeArea("");
+      List<PlanId> freezes = List.of(closure.freezeArea("").id());
       List<ListedPlan> listed =
           closure.listActivePlans().stream().filter(closure::reservesArea).toList();
       List<PlanId> cancelled = Stream.of(3, 200, 299).map(index -> listed.get(index).id()).toList();
@@ -360,7 +360,7 @@ class UserCommandsTest {
                           : Withdrawals.FlightState.WITHDRAWN));
       assertThat(closure.listActivePlans()).noneMatch(closure::reservesArea);
       authority.submitPlan(CancelCommand.createCancellation("authority", "reopen", freezes));
-      assertThatThrownBy(() -> closure.freezeArea("")).hasMessageContaining("the area is open");
+      assertThat(closure.freezeArea("").id()).isNotIn(freezes);
     }
   }
 
@@ -437,7 +437,7 @@ class UserCommandsTest {
     }
     assertThat(new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
         .containsPattern("flight \\w+: admitted")
-        .contains("layer 2: 1 of 4")
+        .contains("cleared for take-off", "layer 2: 1 of 4")
         .containsPattern("cancellation \\w+: admitted");
     assertThat(process.waitFor()).isZero();
   }

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.client;
 
+import java.time.Instant;
 import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.Consistency;
 import com.nightjar.skyway.api.FlightAnswer;
@@ -86,6 +87,23 @@ final class PlanSubmitter implements AutoCloseable {
       if (answer.replacedBy() instanceof PlanId replacedBy) {
         throw new InactivePlanException(answer.id(), replacedBy, answer.current(), answer);
       }
+      return answer;
+    } finally {
+      inFlightPermits.release();
+    }
+  }
+
+  PlanAnswer closeArea(Plan closure, Instant asOf) {
+    long deadlineNanos = acquirePermit();
+    try {
+      PlanAnswer answer =
+          caller.sendWrite(
+              caller.computePlanId(closure),
+              ApiRequest.createTarget("/v1/closures", "as_of", asOf),
+              PlanWriter.DEFAULT.formatPlan(closure),
+              PlanAnswer.class,
+              deadlineNanos);
+      session.advanceToken(answer.session());
       return answer;
     } finally {
       inFlightPermits.release();

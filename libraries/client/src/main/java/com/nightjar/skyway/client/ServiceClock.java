@@ -41,7 +41,7 @@ final class ServiceClock {
   }
 
   /** A node that does not vote yet has only its own clock. */
-  private Instant requestTime() {
+  Instant requestTime() {
     List<URI> endpoints = layout.getView().router().listAllEndpoints();
     long deadlineNanos = sender.createDeadlineNanos();
     while (deadlineNanos - System.nanoTime() > 0) {

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.client;
 
+import com.nightjar.skyway.api.ClosureAnswer;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.nightjar.skyway.api.AlternativesAnswer;
 import com.nightjar.skyway.api.AnswerJson;
@@ -139,6 +140,20 @@ public final class SkywayClient implements AutoCloseable {
    */
   public FlightAnswer submitFlight(Plan flight, Duration maxDelay) {
     return submitter.submitFlight(flight, maxDelay);
+  }
+
+  /**
+   * Files a plan with one freeze, or extends the equal one of an earlier call, and returns the
+   * closure's plan. That is inactive only if it was cancelled during this call.
+   */
+  public PlanAnswer closeArea(Plan closure) {
+    // A cached time may precede this client's own reopening, which would then undo the call.
+    return submitter.closeArea(closure, clock.requestTime());
+  }
+
+  /** Returns the plans to cancel to reopen a closure, given any id from {@link #closeArea}. */
+  public ClosureAnswer readClosure(PlanId id) {
+    return caller.sendRead(caller.listHomeEndpoints(id), "/v1/closures/" + id, null, ClosureAnswer.class);
   }
 
   /** Runs any other call, such as {@code () -> client.readPlan(id)}, on a virtual thread. */

@@ -36,7 +36,7 @@ final class AuthorizationInterceptor implements ServerInterceptor {
           "AmendPlan",
           "CheckPlan",
           "SubmitFlight",
-          "GetPlan",
+          "CloseArea", "GetClosure", "GetPlan",
           "FindPlans",
           "ListPlans",
           "ListActivePlans");

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class GuardedCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
   private static final Set<String> WRITE_METHODS =
-      Set.of("SubmitPlan", "SubmitPlans", "SubmitFlight", "ReviewPlan");
+      Set.of("SubmitPlan", "SubmitPlans", "SubmitFlight", "CloseArea", "ReviewPlan");
   private static final Set<String> SUBMISSION_METHODS =
       Set.of("SubmitPlan", "SubmitPlans", "SubmitFlight");
 

@@ -328,7 +328,7 @@ final class RequestDecoder {
     return new Window(decodeTime(window.getStart()), decodeTime(window.getEnd()));
   }
 
-  private static long decodeTime(Timestamp time) {
+  static long decodeTime(Timestamp time) {
     PlanValidator.requireRange(
         "seconds of a window's time", time.getSeconds(), 0, Rfc3339.MAX_UNIX_SECONDS);
     PlanValidator.requireRange(

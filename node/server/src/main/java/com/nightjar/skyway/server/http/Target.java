@@ -31,7 +31,7 @@ record Target(String text, Route route, String path, Map<String, List<String>> p
           CHECK_PLAN,
           AMEND_PLAN,
           SUBMIT_FLIGHT,
-          GET_PLAN,
+          CLOSE_AREA, GET_CLOSURE, GET_PLAN,
           LIST_PLANS,
           LIST_ACTIVE_PLANS,
           GET_AIRSPACE,

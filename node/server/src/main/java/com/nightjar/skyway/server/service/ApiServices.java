@@ -32,6 +32,7 @@ public record ApiServices(
     ListingService listings,
     FeedService feed,
     FlightService flights,
+    ClosureService closures,
     QuarantineService quarantine,
     NodeRecoveryService recovery,
     StatusService statuses,
@@ -80,7 +81,8 @@ public record ApiServices(
         new PlanService(airspace, calls, admission, configurations, config.layouts(), registry);
     ListingService listings = new ListingService(airspace, calls);
     SubmissionMetrics submissions = new SubmissionMetrics(registry);
-    return new ApiServices(
+    ReadService reads = new ReadService(airspace, config, calls, configurations, analyses);
+ return new ApiServices(
         config,
         replica,
         new RefusalGuard(
@@ -96,13 +98,14 @@ public record ApiServices(
         new OpenRequests(),
         submissions,
         plans,
-        new ReadService(airspace, config, calls, configurations, analyses),
+        reads,
         new AnalysisService(airspace, calls, configurations, analyses),
         configurations,
         listings,
         new FeedService(airspace, calls, scheduler, workers),
         new FlightService(airspace, calls, scheduler, plans, workers),
-        new QuarantineService(airspace, calls, listings, plans),
+        new ClosureService(airspace, calls, plans, reads, workers),
+ new QuarantineService(airspace, calls, listings, plans),
         new NodeRecoveryService(replica, config.layouts()),
         new StatusService(config, replica, plans, submissions, workers),
         new BufferBudget(responseBudget),

@@ -271,12 +271,7 @@ final class DelayedFiling {
     return CompletableFuture.completedFuture(true);
   }
 
-  /** Once this request has saved a candidate, no failure may be reported as a refusal. */
   private FlightAnswer throwFailure(Throwable failure) {
-    RequestException error = Failures.getRequestException(failure);
-    throw mayHaveSavedPlan && error.getCode() != ErrorCode.OUTCOME_UNKNOWN
-        ? new RequestException(
-            ErrorCode.OUTCOME_UNKNOWN, error.getMessage() + "; send the same request again")
-        : error;
+    throw Failures.getWriteFailure(failure, mayHaveSavedPlan);
   }
 }

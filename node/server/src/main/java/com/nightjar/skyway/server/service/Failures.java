@@ -21,4 +21,12 @@ public final class Failures {
     LOGGER.error("A request failed unexpectedly", failure);
     return new RequestException(ErrorCode.OUTCOME_UNKNOWN, "internal error; see the node's log");
   }
+
+  /** Once a request may have saved a plan, no failure of it may be reported as a refusal. */
+  static RequestException getWriteFailure(Throwable failure, boolean mayHaveSavedPlan) {
+    RequestException error = getRequestException(failure);
+    return mayHaveSavedPlan && error.getCode() != ErrorCode.OUTCOME_UNKNOWN
+        ? new RequestException(ErrorCode.OUTCOME_UNKNOWN, error.getMessage() + "; send the same request again")
+        : error;
+  }
 }

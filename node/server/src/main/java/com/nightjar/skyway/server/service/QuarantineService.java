@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.service;
 
+import com.nightjar.skyway.api.CheckAnswer;
 import com.nightjar.skyway.api.AppliedSet;
 import com.nightjar.skyway.api.Consistency;
 import com.nightjar.skyway.api.ListedPlan;
@@ -109,6 +110,19 @@ public final class QuarantineService {
                               revision,
                               delegateToOwner(context, entry, revision, result.through())))
                   .submitReview(result.through());
+            });
+    return RemovedPlans.reportRemoval(replica, context, id, answer);
+  }
+
+  /** Returns the dry run that {@link #reviewPlan} makes of {@code revision}. */
+  public CompletableFuture<CheckAnswer> checkRevision(RequestContext context, PlanId id, Plan revision) {
+    context.caller().authorizeReading();
+    CompletableFuture<CheckAnswer> answer =
+        replica
+            .runQuery(context.withConsistency(Consistency.LATEST), new Query.PlanById(id))
+            .thenCompose(result -> {
+              DecidedPlan entry = requireQuarantined(context.caller(), id, result);
+              return plans.checkPlan(delegateToOwner(context, entry, revision, result.through()), revision);
             });
     return RemovedPlans.reportRemoval(replica, context, id, answer);
   }

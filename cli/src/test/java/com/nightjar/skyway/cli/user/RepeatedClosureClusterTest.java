@@ -1,0 +1,230 @@
+package com.nightjar.skyway.cli.user;
+
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import com.nightjar.skyway.api.AreaRequest;
+import com.nightjar.skyway.model.Cells;
+import org.junit.jupiter.api.Timeout;
+import com.nightjar.skyway.api.ListingAnswer;
+import java.util.concurrent.atomic.AtomicReference;
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.BeforeAll;
+import com.nightjar.skyway.client.SkywayClient;
+import com.nightjar.skyway.api.AnswerJson;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.params.ParameterizedTest;
+import com.nightjar.skyway.model.PlanId;
+import java.util.regex.Pattern;
+import com.nightjar.skyway.api.PlanAnswer;
+import org.junit.jupiter.api.Test;
+import com.nightjar.skyway.model.Plan;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.time.Instant;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.List;
+import java.io.IOException;
+import com.nightjar.skyway.cli.CommandResult;
+import java.util.stream.Gatherers;
+import com.nightjar.skyway.model.Window;
+import org.junit.jupiter.params.provider.ValueSource;
+import com.nightjar.skyway.model.ErrorCode;
+import org.junit.jupiter.params.provider.CsvSource;
+import com.nightjar.skyway.model.Noise;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import com.nightjar.skyway.model.Reservation;
+import java.util.function.Consumer;
+import com.nightjar.skyway.model.Constraint;
+import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.api.ListedPlan;
+import java.util.stream.IntStream;
+/** Repeated closures leave no freeze after the reopening. Each test has its own latitude. */
+@Timeout(120)
+class RepeatedClosureClusterTest {
+  private static final AtomicInteger NEXT_LATITUDE = new AtomicInteger(20);
+
+  private static SecureCluster cluster;
+  private static OperatorClients clients;
+
+  private final int latitude = NEXT_LATITUDE.getAndIncrement();
+  private final String location = "--at=%d,-100".formatted(latitude);
+  private final CellSet cells = CellSet.of(Cells.H3.latLngToCell(latitude, -100, 9));
+  private final long nowSeconds = Instant.now().getEpochSecond();
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws Exception {
+    cluster = new SecureCluster(directory, 2);
+    clients = new OperatorClients(cluster);
+  }
+
+  @AfterAll
+  static void stopCluster() throws InterruptedException {
+    clients.close();
+    cluster.nodes.stopAllNodes();
+  }
+
+  /** Each run has no session file, and the delayed one ran two slots earlier. */
+  @ParameterizedTest
+  @CsvSource({
+    "close-area, now, false", "close-area, now, true", "close-area, +5m, false", "close-area, +5m, true",
+    "declare, now, false", "declare, now, true", "declare, +3m, false", "declare, +3m, true"
+  })
+  void delayedRequestLeavesNoFreezeAfterReopening(String name, String start, boolean arrivesAfterReopening)
+      throws IOException {
+    String argument = name.equals("declare") ? submitAirborneFlight().toString() : "--end=+2h";
+    String[] command = {name, location, "--start=" + start, argument};
+    AtomicReference<Plan> delayedPlan = new AtomicReference<>();
+    SubmissionProxy failingProxy =
+        createProxy(
+            -120,
+            plan -> {
+              delayedPlan.set(plan);
+              throw SubmissionProxy.createFailure(ErrorCode.OUTCOME_UNKNOWN);
+            });
+    assertThat(failingProxy.runCommand(command).exitCode()).isEqualTo(Output.EXIT_UNDECIDED);
+
+    PlanId id = runClosure(0, command);
+    if (!arrivesAfterReopening) {
+      sendClosure(delayedPlan.get(), Instant.now().minusSeconds(120), 0);
+    }
+    reopenArea(id);
+    assertThat(sendClosure(delayedPlan.get(), Instant.now().minusSeconds(120), 0).active()).isFalse();
+
+    assertThat(listFreezes()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"close-area", "declare"})
+  void laterRunsExtendOneFreezeThatTheFirstIdReopens(String name) throws IOException {
+    String[] command = {name, location, name.equals("declare") ? submitAirborneFlight().toString() : "--end=+15m"};
+    PlanId firstId = runClosure(-240, command);
+    runClosure(-120, command);
+    PlanId lastId = runClosure(0, command);
+
+    assertThat(listFreezes()).singleElement().satisfies(freeze -> {
+      assertThat(freeze.id()).isEqualTo(lastId);
+      assertThat(freeze.plan().findEnclosingWindow().getEndSeconds()).isGreaterThanOrEqualTo(nowSeconds + 900);
+    });
+    assertThat(reopenArea(firstId)).isEqualTo(reopenArea(firstId));
+    assertThat(listFreezes()).isEmpty();
+  }
+
+  @Test
+  void concurrentRequestsLeaveOneFreezeThatEachIdNames() {
+    Instant asOf = Instant.now();
+    List<PlanAnswer> answers =
+        IntStream.range(0, 12)
+            .boxed()
+            .gather(Gatherers.mapConcurrent(12, index -> sendClosure(createClosure(index, 3600 + 5 * index), asOf, index % 6)))
+            .toList();
+
+    List<ListedPlan> freezes = listFreezes();
+    assertThat(freezes).hasSize(1);
+    assertThat(answers)
+        .allSatisfy(answer -> {
+          assertThat(answer.active()).isTrue();
+          assertThat(getClient().readClosure(answer.id()).plans()).containsExactly(freezes.getFirst().id());
+        });
+  }
+
+  /** Plain plans stand for two requests whose nodes failed before they merged the freezes. */
+  @Test
+  void reopeningCancelsUnmergedFreezeOfConcurrentRequest() throws IOException {
+    PlanId id = clients.submitPlan(createClosure(0, 3600)).id();
+    clients.submitPlan(createClosure(2, 3602));
+
+    reopenArea(id);
+
+    assertThat(listFreezes()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"fire, -600, 86400", "fire, 1200, 2400", "fire, 1200, 7200", "fire, 3600, 7200", "flood, 0, 3600"})
+  void keepsClosureThatIsNoRepetition(String reference, long startOffset, long endOffset) throws IOException {
+    PlanId otherId = getClient().closeArea(createClosure(startOffset, endOffset).withReference(reference)).id();
+
+    reopenArea(getClient().closeArea(createClosure(0, 3600)).id());
+
+    assertThat(listFreezes()).extracting(ListedPlan::id).containsExactly(otherId);
+  }
+
+  @Test
+  void closesSameWindowAgainAfterEachReopening() {
+    for (int count = 0; count < 3; count++) {
+      PlanAnswer answer = getClient().closeArea(createClosure(0, 3600));
+      assertThat(answer.active()).isTrue();
+      clients.cancelPlan(answer.id());
+    }
+  }
+
+  @Test
+  void refusesOtherPlansAndOperatorsWithoutScope() throws IOException {
+    assertThatThrownBy(() -> getClient().closeArea(SecureCluster.createFlight("authority", "a", latitude, 1, false)))
+        .hasMessageContaining("expected a plan with one constraint");
+    Plan closure =
+        SecureCluster.createFlight("acme", "a", latitude, 1, false)
+            .withEffects(List.of(), createClosure(0, 60).constraints(), List.of());
+    try (SkywayClient client = SkywayClient.connect(cluster.createConfig("acme", 0))) {
+      assertThatThrownBy(() -> client.closeArea(closure)).hasMessageContaining("scope constraints");
+    }
+  }
+
+  private Plan createClosure(long startOffset, long endOffset) {
+    Window window = Window.ofSeconds(nowSeconds + startOffset, nowSeconds + endOffset);
+    return new Plan(
+        "authority", "fire", 1, Noise.UNSTATED, false, List.of(), List.of(new Constraint.Freeze(window, cells)), List.of());
+  }
+
+  private PlanId submitAirborneFlight() {
+    Reservation reservation = new Reservation(cells, 1, Window.ofSeconds(nowSeconds - 600, nowSeconds + 1800));
+    return clients.submitPlan(createClosure(0, 1).withEffects(List.of(reservation), List.of(), List.of())).id();
+  }
+
+  private List<ListedPlan> listFreezes() {
+    ListingAnswer listing =
+        getClient().callNode(
+            cluster.cluster.getTopology().nodes().getFirst(),
+            "/v1/active-plans?kind=constraints&consistency=latest",
+            AnswerJson.formatAnswer(Map.of("cells", List.of(Cells.formatCell(cells.getCell(0))), "start", Instant.now(), "end", Instant.now().plusSeconds(86_400))),
+            ListingAnswer.class);
+    return listing.plans();
+  }
+
+  private static SkywayClient getClient() {
+    return clients.getClient("authority");
+  }
+
+  private static PlanAnswer sendClosure(Plan plan, Instant asOf, int nodeIndex) {
+    return getClient().callNode(
+        cluster.cluster.getTopology().nodes().get(nodeIndex),
+        "/v1/closures?as_of=" + asOf,
+        AnswerJson.formatAnswer(plan),
+        PlanAnswer.class);
+  }
+
+  /** Returns the first id that the command prints. */
+  private static PlanId runClosure(long clockOffsetSeconds, String... command) throws IOException {
+    CommandResult result = createProxy(clockOffsetSeconds, _ -> {}).runCommand(command);
+    assertThat(result.exitCode()).as("%s", result).isZero();
+    return PlanId.parseId(
+        Pattern.compile("[0-9a-f]{48}").matcher(result.output()).results().findFirst().orElseThrow().group());
+  }
+
+  private static CommandResult reopenArea(PlanId id) throws IOException {
+    CommandResult result = cluster.runAs("authority", "cancel", id.toString());
+    assertThat(result.exitCode()).as("%s", result).isZero();
+    return result;
+  }
+
+  /** The proxy shifts the service time, as if the command had run at another time. */
+  private static SubmissionProxy createProxy(long clockOffsetSeconds, Consumer<Plan> beforeSubmission) {
+    return new SubmissionProxy(
+        getClient(),
+        cluster.cluster.getTopology().nodes().getFirst(),
+        beforeSubmission,
+        (target, answer) ->
+            target.equals("/v1/recovery")
+                ? ((ObjectNode) answer).put("service_time", Instant.now().plusSeconds(clockOffsetSeconds).toString())
+                : answer);
+  }
+}

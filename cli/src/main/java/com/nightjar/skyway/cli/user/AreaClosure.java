@@ -1,31 +1,22 @@
 package com.nightjar.skyway.cli.user;
 
-import com.nightjar.skyway.api.PlanAnswer;
-import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.api.ListedPlan;
-import com.nightjar.skyway.api.SubmitAnswer;
-import com.nightjar.skyway.client.InactivePlanException;
+import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.client.SkywayClient;
-import com.nightjar.skyway.importer.PlanSplitter;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.AreaSelection;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.model.Plan;
-import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Window;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 
 /** The steps of closing an area: freeze it, list its flights, withdraw them. */
 final class AreaClosure {
@@ -51,8 +42,11 @@ final class AreaClosure {
   /** Returns the active freeze, whose window includes that of any earlier run. */
   PlanAnswer freezeArea(String reason) {
     Constraint freeze =
-        new Constraint.Freeze(new Constraint.Terms(window, null, reason), cells, Constraint.Freeze.ALL_LAYERS);
-    Plan plan = new Plan(operator, reference, 1, Noise.UNSTATED, false, List.of(), List.of(freeze), List.of());
+        new Constraint.Freeze(
+            new Constraint.Terms(window, null, reason), cells, Constraint.Freeze.ALL_LAYERS);
+    Plan plan =
+        new Plan(
+            operator, reference, 1, Noise.UNSTATED, false, List.of(), List.of(freeze), List.of());
     PlanAnswer answer = submitFreeze(client, plan);
     if (!Boolean.TRUE.equals(answer.active())) {
       throw RequestException.createInvalid(
@@ -89,7 +83,8 @@ final class AreaClosure {
     if (startNanos >= window.endNanos()) {
       return List.of();
     }
-    return client.listActivePlans(cells, new Window(startNanos, window.endNanos()), AreaSelection.CELLS);
+    return client.listActivePlans(
+        cells, new Window(startNanos, window.endNanos()), AreaSelection.CELLS);
   }
 
   boolean reservesArea(ListedPlan listed) {

@@ -1,11 +1,11 @@
 package com.nightjar.skyway.cli.user;
 
-import com.nightjar.skyway.model.Closures;
 import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.cli.ConnectionOptions;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.importer.PlanSplitter;
+import com.nightjar.skyway.model.Closures;
 import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
@@ -46,7 +46,10 @@ public final class CancelCommand implements Callable<Integer> {
         targets = active.isEmpty() ? findEarlierTargets(client, targets) : active;
       }
       List<PlanId> ids =
-          targets.stream().flatMap(target -> resolveTarget(client, target).stream()).distinct().toList();
+          targets.stream()
+              .flatMap(target -> resolveTarget(client, target).stream())
+              .distinct()
+              .toList();
       return ChangeSubmitter.submitChange(
           client, buildCancellation(targets).withEffects(List.of(), List.of(), ids), output);
     }

@@ -1,15 +1,13 @@
 package com.nightjar.skyway.cli.user;
 
-import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.api.ListedPlan;
+import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.cli.ConnectionOptions;
 import com.nightjar.skyway.cli.user.Withdrawals.FlightState;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Cells;
-import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.PlanId;
-import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.server.security.Scope;
 import java.io.IOException;
@@ -113,16 +111,21 @@ public final class CloseAreaCommand implements Callable<Integer> {
         List<Flight> flights = processFlights(closure, withdrawals, plans);
         List<Freeze> otherFreezes =
             plans.stream()
-                
                 .filter(plan -> closure.freezesArea(plan) && !plan.id().equals(freeze.id()))
                 .map(plan -> new Freeze(plan.id(), plan.operator(), plan.reference()))
                 .toList();
         printReport(
             new Report(
-                cells.size(), Instant.EPOCH.plusNanos(frozen.startNanos()), Instant.EPOCH.plusNanos(frozen.endNanos()), List.of(freeze.id()), otherFreezes, flights));
+                cells.size(),
+                Instant.EPOCH.plusNanos(frozen.startNanos()),
+                Instant.EPOCH.plusNanos(frozen.endNanos()),
+                List.of(freeze.id()),
+                otherFreezes,
+                flights));
         withdrawals.requireComplete();
       } catch (RuntimeException error) {
-        output.printWarning("the area is frozen by " + freeze.id() + ", but its flights may remain");
+        output.printWarning(
+            "the area is frozen by " + freeze.id() + ", but its flights may remain");
         throw error;
       }
     }
@@ -183,7 +186,9 @@ public final class CloseAreaCommand implements Callable<Integer> {
 
   private void printReport(Report report) {
     List<String> lines = new ArrayList<>();
-    lines.add("%d cell(s) are frozen from %s to %s".formatted(report.cellCount(), report.start(), report.end()));
+    lines.add(
+        "%d cell(s) are frozen from %s to %s"
+            .formatted(report.cellCount(), report.start(), report.end()));
     lines.add(
         "to reopen them: skyway cancel "
             + report.freezes().stream().map(PlanId::toString).collect(Collectors.joining(" ")));

@@ -1,22 +1,17 @@
 package com.nightjar.skyway.cli.user;
 
-import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.cli.ConnectionOptions;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.importer.PlanSplitter;
-import com.nightjar.skyway.model.AreaSelection;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.Contingencies;
-import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
-import com.nightjar.skyway.model.RequestException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
-import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -70,10 +65,12 @@ public final class DeclareCommand implements Callable<Integer> {
     Plan plan = Objects.requireNonNull(answer.plan());
     String label = PlanText.formatLabel(plan.operator(), plan.reference());
     if (answer.replacedBy() instanceof PlanId replacement) {
-      output.printAnswer(answer, PlanText.describeInactive(answer.id(), label, replacement, answer.current()));
+      output.printAnswer(
+          answer, PlanText.describeInactive(answer.id(), label, replacement, answer.current()));
       return Output.EXIT_NOT_ADMITTED;
     }
-    List<String> lines = PlanText.describeVerdict(answer.id(), label, answer.status(), answer.conflict());
+    List<String> lines =
+        PlanText.describeVerdict(answer.id(), label, answer.status(), answer.conflict());
     lines.addAll(PlanText.describeContent(plan));
     output.printAnswer(answer, lines);
     return Output.getExitCode(answer.status());

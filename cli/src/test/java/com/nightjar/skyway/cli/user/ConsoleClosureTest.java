@@ -1,8 +1,5 @@
 package com.nightjar.skyway.cli.user;
 
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.stream.Collectors;
 import static com.nightjar.skyway.api.PlanStatus.ADMITTED;
 import static com.nightjar.skyway.api.PlanStatus.EXCLUDED;
 import static com.nightjar.skyway.cli.user.ConsoleFixture.formatConstraint;
@@ -18,10 +15,13 @@ import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Window;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -195,24 +195,32 @@ final class ConsoleClosureTest {
   void showsAndReopensWholeClosureOfCompactedCells() throws Exception {
     cell = Cells.H3.latLngToCell(35, -101, 9);
     String cells =
-        Cells.H3.gridDisk(cell, 80).stream().map(Cells::formatCell).collect(Collectors.joining("\", \""));
+        Cells.H3.gridDisk(cell, 80).stream()
+            .map(Cells::formatCell)
+            .collect(Collectors.joining("\", \""));
     PlanId flight =
         fixture.submitPlan(
-            "acme", "inside", ADMITTED, formatFlight(0).replace(formatRing(0), "[\"%x\"]".formatted(cell)));
+            "acme",
+            "inside",
+            ADMITTED,
+            formatFlight(0).replace(formatRing(0), "[\"%x\"]".formatted(cell)));
     PlanId id =
         fixture.submitPlan(
-            "authority", "wide", ADMITTED, formatConstraint("\"freeze\", \"cells\": [\"%s\"]".formatted(cells)));
+            "authority",
+            "wide",
+            ADMITTED,
+            formatConstraint("\"freeze\", \"cells\": [\"%s\"]".formatted(cells)));
     browser.driver.executeScript(
-"""
-          const color = getComputedStyle(document.documentElement).getPropertyValue("--freeze");
-          const { beginPath, lineTo, stroke } = CanvasRenderingContext2D.prototype;
-          window.freezeEdgeCount = 0;
-          Object.assign(CanvasRenderingContext2D.prototype, {
-            beginPath() { this.edgeCount = 0; beginPath.call(this); },
-            lineTo(x, y) { this.edgeCount++; lineTo.call(this, x, y); },
-            stroke() { freezeEdgeCount += this.strokeStyle === color ? this.edgeCount : 0; stroke.call(this); },
-          });
-          """);
+        """
+        const color = getComputedStyle(document.documentElement).getPropertyValue("--freeze");
+        const { beginPath, lineTo, stroke } = CanvasRenderingContext2D.prototype;
+        window.freezeEdgeCount = 0;
+        Object.assign(CanvasRenderingContext2D.prototype, {
+          beginPath() { this.edgeCount = 0; beginPath.call(this); },
+          lineTo(x, y) { this.edgeCount++; lineTo.call(this, x, y); },
+          stroke() { freezeEdgeCount += this.strokeStyle === color ? this.edgeCount : 0; stroke.call(this); },
+        });
+        """);
 
     showFixtureSlot();
     browser.waitForText("#slot-panel", "Freeze of 19,441 cells");
@@ -241,7 +249,8 @@ final class ConsoleClosureTest {
             "import('/console/cells.js').then(({ countCells }) => arguments[0].map((cell) => countCells([cell]))).then(arguments[1])",
             parents.stream().map(Cells::formatCell).toList());
 
-    assertThat(counts).isEqualTo(parents.stream().map(parent -> Cells.H3.cellToChildrenSize(parent, 9)).toList());
+    assertThat(counts)
+        .isEqualTo(parents.stream().map(parent -> Cells.H3.cellToChildrenSize(parent, 9)).toList());
   }
 
   @Test
@@ -252,7 +261,9 @@ final class ConsoleClosureTest {
 
     reopenArea();
 
-    assertThat(browser.waitForText("#plan-detail", "reopened", "will be closed by", formatTime(laterStart)))
+    assertThat(
+            browser.waitForText(
+                "#plan-detail", "reopened", "will be closed by", formatTime(laterStart)))
         .doesNotContain("stays closed");
   }
 
@@ -294,7 +305,8 @@ final class ConsoleClosureTest {
 
     showFixtureSlot();
 
-    browser.waitForText("#cell-panel .notice", "Closed until " + formatTime(start.plusSeconds(660)));
+    browser.waitForText(
+        "#cell-panel .notice", "Closed until " + formatTime(start.plusSeconds(660)));
   }
 
   @Test
@@ -334,9 +346,9 @@ final class ConsoleClosureTest {
     browser.waitForText(row.formatted(flight), "not cleared");
     assertThat(browser.waitForText(row.formatted(emergency), "rescue"))
         .doesNotContain("not cleared");
- showPlan(emergency);
- browser.waitForText("#plan-detail", "may cross airspace that is closed by");
- }
+    showPlan(emergency);
+    browser.waitForText("#plan-detail", "may cross airspace that is closed by");
+  }
 
   @Test
   void showsTheConfiguredCapacityOfTheSelectedSlot() throws Exception {
@@ -418,7 +430,10 @@ final class ConsoleClosureTest {
         reference,
         ADMITTED,
         "\"constraints\": [{\"type\": \"freeze\", \"cells\": [\"%x\"], \"start\": %d, \"end\": %d}]"
-            .formatted(cell, fixture.slotStart.until(start).toSeconds(), fixture.slotStart.until(end).toSeconds()));
+            .formatted(
+                cell,
+                fixture.slotStart.until(start).toSeconds(),
+                fixture.slotStart.until(end).toSeconds()));
   }
 
   private static void showPlan(PlanId id) {

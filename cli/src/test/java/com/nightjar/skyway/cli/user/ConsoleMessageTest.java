@@ -1,8 +1,5 @@
 package com.nightjar.skyway.cli.user;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.openqa.selenium.By;
-import org.junit.jupiter.params.provider.CsvSource;
 import static com.nightjar.skyway.api.PlanStatus.ADMITTED;
 import static com.nightjar.skyway.api.PlanStatus.QUARANTINED;
 import static com.nightjar.skyway.cli.user.ConsoleFixture.QUARANTINED_CONSTRAINT;
@@ -21,6 +18,9 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 
 /** What the console says about reviews, searches and refused tokens. */
@@ -71,7 +71,8 @@ final class ConsoleMessageTest {
     checkEditedRevision("plan.reference = 'owned'");
     browser.waitForText("#revision-outcome", "repeats the saved plan");
 
-    checkEditedRevision("plan.constraints[0].corridors.pop(); plan.replaces = ['%s']".formatted(foreignId));
+    checkEditedRevision(
+        "plan.constraints[0].corridors.pop(); plan.replaces = ['%s']".formatted(foreignId));
     browser.waitForText("#revision-outcome .error", "another operator");
   }
 
@@ -92,7 +93,8 @@ final class ConsoleMessageTest {
 
   @ParameterizedTest
   @CsvSource({"inspector, true", "city, false"})
-  void keepsDraftAfterTokenExpiryOnlyForItsAuthor(String nextOperator, boolean isKept) throws Exception {
+  void keepsDraftAfterTokenExpiryOnlyForItsAuthor(String nextOperator, boolean isKept)
+      throws Exception {
     String fragment = "quarantine?id=" + quarantinePlan("draft for " + nextOperator);
     fixture.signIn(browser, 0, "inspector", fragment);
     browser.enterText("#revision", "unsent");
@@ -103,7 +105,8 @@ final class ConsoleMessageTest {
     browser.waitForText("#identity", nextOperator);
     browser.evaluateScript("location.hash = '#/%s'".formatted(fragment));
 
-    assertThat(browser.findElement("#revision").getDomProperty("value").equals("unsent")).isEqualTo(isKept);
+    assertThat(browser.findElement("#revision").getDomProperty("value").equals("unsent"))
+        .isEqualTo(isKept);
   }
 
   @Test
@@ -180,7 +183,8 @@ final class ConsoleMessageTest {
   /** {@code edit} is JavaScript that changes {@code plan}. */
   private static void checkEditedRevision(String edit) {
     browser.driver.executeScript(
-        "const plan = JSON.parse(arguments[0].value); %s; arguments[0].value = JSON.stringify(plan)".formatted(edit),
+        "const plan = JSON.parse(arguments[0].value); %s; arguments[0].value = JSON.stringify(plan)"
+            .formatted(edit),
         browser.findElement("#revision"));
     browser.findElement("#check-revision").sendKeys(Keys.ENTER);
   }

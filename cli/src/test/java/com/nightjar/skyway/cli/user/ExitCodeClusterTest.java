@@ -1,15 +1,12 @@
 package com.nightjar.skyway.cli.user;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatNoException;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.nightjar.skyway.api.AirspaceJson;
 import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.cli.CommandResult;
-import com.nightjar.skyway.client.InactivePlanException;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.Constraint;
@@ -20,13 +17,11 @@ import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.Window;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;

@@ -1,43 +1,44 @@
 package com.nightjar.skyway.cli.user;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.nightjar.skyway.api.AnswerJson;
+import com.nightjar.skyway.api.ListedPlan;
+import com.nightjar.skyway.api.ListingAnswer;
+import com.nightjar.skyway.api.PlanAnswer;
+import com.nightjar.skyway.cli.CommandResult;
+import com.nightjar.skyway.client.SkywayClient;
+import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.Cells;
+import com.nightjar.skyway.model.Constraint;
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.Noise;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Reservation;
+import com.nightjar.skyway.model.Window;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
-import com.nightjar.skyway.api.AreaRequest;
-import com.nightjar.skyway.model.Cells;
-import org.junit.jupiter.api.Timeout;
-import com.nightjar.skyway.api.ListingAnswer;
 import java.util.concurrent.atomic.AtomicReference;
-import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.BeforeAll;
-import com.nightjar.skyway.client.SkywayClient;
-import com.nightjar.skyway.api.AnswerJson;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.params.ParameterizedTest;
-import com.nightjar.skyway.model.PlanId;
-import java.util.regex.Pattern;
-import com.nightjar.skyway.api.PlanAnswer;
-import org.junit.jupiter.api.Test;
-import com.nightjar.skyway.model.Plan;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.time.Instant;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.List;
-import java.io.IOException;
-import com.nightjar.skyway.cli.CommandResult;
-import java.util.stream.Gatherers;
-import com.nightjar.skyway.model.Window;
-import org.junit.jupiter.params.provider.ValueSource;
-import com.nightjar.skyway.model.ErrorCode;
-import org.junit.jupiter.params.provider.CsvSource;
-import com.nightjar.skyway.model.Noise;
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import com.nightjar.skyway.model.Reservation;
 import java.util.function.Consumer;
-import com.nightjar.skyway.model.Constraint;
-import com.nightjar.skyway.model.CellSet;
-import com.nightjar.skyway.api.ListedPlan;
+import java.util.regex.Pattern;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** Repeated closures leave no freeze after the reopening. Each test has its own latitude. */
 @Timeout(120)
 class RepeatedClosureClusterTest {
@@ -66,11 +67,12 @@ class RepeatedClosureClusterTest {
   /** Each run has no session file, and the delayed one ran two slots earlier. */
   @ParameterizedTest
   @CsvSource({
-    "close-area, now, false", "close-area, now, true", "close-area, +5m, false", "close-area, +5m, true",
+    "close-area, now, false", "close-area, now, true", "close-area, +5m, false",
+        "close-area, +5m, true",
     "declare, now, false", "declare, now, true", "declare, +3m, false", "declare, +3m, true"
   })
-  void delayedRequestLeavesNoFreezeAfterReopening(String name, String start, boolean arrivesAfterReopening)
-      throws IOException {
+  void delayedRequestLeavesNoFreezeAfterReopening(
+      String name, String start, boolean arrivesAfterReopening) throws IOException {
     String argument = name.equals("declare") ? submitAirborneFlight().toString() : "--end=+2h";
     String[] command = {name, location, "--start=" + start, argument};
     AtomicReference<Plan> delayedPlan = new AtomicReference<>();
@@ -88,7 +90,8 @@ class RepeatedClosureClusterTest {
       sendClosure(delayedPlan.get(), Instant.now().minusSeconds(120), 0);
     }
     reopenArea(id);
-    assertThat(sendClosure(delayedPlan.get(), Instant.now().minusSeconds(120), 0).active()).isFalse();
+    assertThat(sendClosure(delayedPlan.get(), Instant.now().minusSeconds(120), 0).active())
+        .isFalse();
 
     assertThat(listFreezes()).isEmpty();
   }
@@ -96,15 +99,20 @@ class RepeatedClosureClusterTest {
   @ParameterizedTest
   @ValueSource(strings = {"close-area", "declare"})
   void laterRunsExtendOneFreezeThatTheFirstIdReopens(String name) throws IOException {
-    String[] command = {name, location, name.equals("declare") ? submitAirborneFlight().toString() : "--end=+15m"};
+    String[] command = {
+      name, location, name.equals("declare") ? submitAirborneFlight().toString() : "--end=+15m"
+    };
     PlanId firstId = runClosure(-240, command);
     runClosure(-120, command);
     PlanId lastId = runClosure(0, command);
 
-    assertThat(listFreezes()).singleElement().satisfies(freeze -> {
-      assertThat(freeze.id()).isEqualTo(lastId);
-      assertThat(freeze.plan().findEnclosingWindow().getEndSeconds()).isGreaterThanOrEqualTo(nowSeconds + 900);
-    });
+    assertThat(listFreezes())
+        .singleElement()
+        .satisfies(freeze -> {
+          assertThat(freeze.id()).isEqualTo(lastId);
+          assertThat(freeze.plan().findEnclosingWindow().getEndSeconds())
+              .isGreaterThanOrEqualTo(nowSeconds + 900);
+        });
     assertThat(reopenArea(firstId)).isEqualTo(reopenArea(firstId));
     assertThat(listFreezes()).isEmpty();
   }
@@ -115,7 +123,10 @@ class RepeatedClosureClusterTest {
     List<PlanAnswer> answers =
         IntStream.range(0, 12)
             .boxed()
-            .gather(Gatherers.mapConcurrent(12, index -> sendClosure(createClosure(index, 3600 + 5 * index), asOf, index % 6)))
+            .gather(
+                Gatherers.mapConcurrent(
+                    12,
+                    index -> sendClosure(createClosure(index, 3600 + 5 * index), asOf, index % 6)))
             .toList();
 
     List<ListedPlan> freezes = listFreezes();
@@ -123,7 +134,8 @@ class RepeatedClosureClusterTest {
     assertThat(answers)
         .allSatisfy(answer -> {
           assertThat(answer.active()).isTrue();
-          assertThat(getClient().readClosure(answer.id()).plans()).containsExactly(freezes.getFirst().id());
+          assertThat(getClient().readClosure(answer.id()).plans())
+              .containsExactly(freezes.getFirst().id());
         });
   }
 
@@ -139,9 +151,17 @@ class RepeatedClosureClusterTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"fire, -600, 86400", "fire, 1200, 2400", "fire, 1200, 7200", "fire, 3600, 7200", "flood, 0, 3600"})
-  void keepsClosureThatIsNoRepetition(String reference, long startOffset, long endOffset) throws IOException {
-    PlanId otherId = getClient().closeArea(createClosure(startOffset, endOffset).withReference(reference)).id();
+  @CsvSource({
+    "fire, -600, 86400",
+    "fire, 1200, 2400",
+    "fire, 1200, 7200",
+    "fire, 3600, 7200",
+    "flood, 0, 3600"
+  })
+  void keepsClosureThatIsNoRepetition(String reference, long startOffset, long endOffset)
+      throws IOException {
+    PlanId otherId =
+        getClient().closeArea(createClosure(startOffset, endOffset).withReference(reference)).id();
 
     reopenArea(getClient().closeArea(createClosure(0, 3600)).id());
 
@@ -159,7 +179,8 @@ class RepeatedClosureClusterTest {
 
   @Test
   void refusesOtherPlansAndOperatorsWithoutScope() throws IOException {
-    assertThatThrownBy(() -> getClient().closeArea(SecureCluster.createFlight("authority", "a", latitude, 1, false)))
+    assertThatThrownBy(() ->
+            getClient().closeArea(SecureCluster.createFlight("authority", "a", latitude, 1, false)))
         .hasMessageContaining("expected a plan with one constraint");
     Plan closure =
         SecureCluster.createFlight("acme", "a", latitude, 1, false)
@@ -172,21 +193,39 @@ class RepeatedClosureClusterTest {
   private Plan createClosure(long startOffset, long endOffset) {
     Window window = Window.ofSeconds(nowSeconds + startOffset, nowSeconds + endOffset);
     return new Plan(
-        "authority", "fire", 1, Noise.UNSTATED, false, List.of(), List.of(new Constraint.Freeze(window, cells)), List.of());
+        "authority",
+        "fire",
+        1,
+        Noise.UNSTATED,
+        false,
+        List.of(),
+        List.of(new Constraint.Freeze(window, cells)),
+        List.of());
   }
 
   private PlanId submitAirborneFlight() {
-    Reservation reservation = new Reservation(cells, 1, Window.ofSeconds(nowSeconds - 600, nowSeconds + 1800));
-    return clients.submitPlan(createClosure(0, 1).withEffects(List.of(reservation), List.of(), List.of())).id();
+    Reservation reservation =
+        new Reservation(cells, 1, Window.ofSeconds(nowSeconds - 600, nowSeconds + 1800));
+    return clients
+        .submitPlan(createClosure(0, 1).withEffects(List.of(reservation), List.of(), List.of()))
+        .id();
   }
 
   private List<ListedPlan> listFreezes() {
     ListingAnswer listing =
-        getClient().callNode(
-            cluster.cluster.getTopology().nodes().getFirst(),
-            "/v1/active-plans?kind=constraints&consistency=latest",
-            AnswerJson.formatAnswer(Map.of("cells", List.of(Cells.formatCell(cells.getCell(0))), "start", Instant.now(), "end", Instant.now().plusSeconds(86_400))),
-            ListingAnswer.class);
+        getClient()
+            .callNode(
+                cluster.cluster.getTopology().nodes().getFirst(),
+                "/v1/active-plans?kind=constraints&consistency=latest",
+                AnswerJson.formatAnswer(
+                    Map.of(
+                        "cells",
+                        List.of(Cells.formatCell(cells.getCell(0))),
+                        "start",
+                        Instant.now(),
+                        "end",
+                        Instant.now().plusSeconds(86_400))),
+                ListingAnswer.class);
     return listing.plans();
   }
 
@@ -195,11 +234,12 @@ class RepeatedClosureClusterTest {
   }
 
   private static PlanAnswer sendClosure(Plan plan, Instant asOf, int nodeIndex) {
-    return getClient().callNode(
-        cluster.cluster.getTopology().nodes().get(nodeIndex),
-        "/v1/closures?as_of=" + asOf,
-        AnswerJson.formatAnswer(plan),
-        PlanAnswer.class);
+    return getClient()
+        .callNode(
+            cluster.cluster.getTopology().nodes().get(nodeIndex),
+            "/v1/closures?as_of=" + asOf,
+            AnswerJson.formatAnswer(plan),
+            PlanAnswer.class);
   }
 
   /** Returns the first id that the command prints. */
@@ -207,7 +247,12 @@ class RepeatedClosureClusterTest {
     CommandResult result = createProxy(clockOffsetSeconds, _ -> {}).runCommand(command);
     assertThat(result.exitCode()).as("%s", result).isZero();
     return PlanId.parseId(
-        Pattern.compile("[0-9a-f]{48}").matcher(result.output()).results().findFirst().orElseThrow().group());
+        Pattern.compile("[0-9a-f]{48}")
+            .matcher(result.output())
+            .results()
+            .findFirst()
+            .orElseThrow()
+            .group());
   }
 
   private static CommandResult reopenArea(PlanId id) throws IOException {
@@ -217,14 +262,16 @@ class RepeatedClosureClusterTest {
   }
 
   /** The proxy shifts the service time, as if the command had run at another time. */
-  private static SubmissionProxy createProxy(long clockOffsetSeconds, Consumer<Plan> beforeSubmission) {
+  private static SubmissionProxy createProxy(
+      long clockOffsetSeconds, Consumer<Plan> beforeSubmission) {
     return new SubmissionProxy(
         getClient(),
         cluster.cluster.getTopology().nodes().getFirst(),
         beforeSubmission,
         (target, answer) ->
             target.equals("/v1/recovery")
-                ? ((ObjectNode) answer).put("service_time", Instant.now().plusSeconds(clockOffsetSeconds).toString())
+                ? ((ObjectNode) answer)
+                    .put("service_time", Instant.now().plusSeconds(clockOffsetSeconds).toString())
                 : answer);
   }
 }

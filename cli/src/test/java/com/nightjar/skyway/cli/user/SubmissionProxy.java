@@ -1,6 +1,5 @@
 package com.nightjar.skyway.cli.user;
 
-import java.util.List;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.ErrorAnswer;
@@ -21,6 +20,7 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -77,7 +77,8 @@ record SubmissionProxy(
     int statusCode = 200;
     Object answer;
     try {
-      if (body != null && List.of("/v1/plans", "/v1/closures").contains(exchange.getRequestURI().getPath())) {
+      if (body != null
+          && List.of("/v1/plans", "/v1/closures").contains(exchange.getRequestURI().getPath())) {
         beforeSubmission.accept(new PlanReader(client.getAirspace().getConfig()).parsePlan(body));
       }
       if (body != null && exchange.getRequestURI().getPath().endsWith("/amend")) {

@@ -2,7 +2,6 @@ package com.nightjar.skyway.cli.user;
 
 import static com.nightjar.skyway.cli.user.SecureCluster.createFlight;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.abort;
 
 import com.fasterxml.jackson.databind.JsonNode;

@@ -1,7 +1,7 @@
 package com.nightjar.skyway.model;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A closure is a constraint that keeps new flights out of cells: a freeze or a capacity cap of 0.

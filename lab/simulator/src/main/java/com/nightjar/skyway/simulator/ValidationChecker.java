@@ -1,7 +1,5 @@
 package com.nightjar.skyway.simulator;
 
-import org.jspecify.annotations.Nullable;
-import com.nightjar.skyway.model.FlightStarts;
 import static com.nightjar.skyway.simulator.PromiseViolation.requirePromise;
 
 import com.nightjar.skyway.checker.Violation;
@@ -9,6 +7,7 @@ import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.FilingDeadline;
+import com.nightjar.skyway.model.FlightStarts;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Checks which plans were saved, and which were called invalid, against the true time. */
 final class ValidationChecker {

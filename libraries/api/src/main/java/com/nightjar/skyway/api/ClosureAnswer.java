@@ -1,7 +1,8 @@
 package com.nightjar.skyway.api;
 
-import java.util.List;
 import com.nightjar.skyway.model.PlanId;
+import java.util.List;
+
 /**
  * The present state of a closure.
  *

@@ -1,6 +1,5 @@
 package com.nightjar.skyway.client;
 
-import java.time.Instant;
 import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.Consistency;
 import com.nightjar.skyway.api.FlightAnswer;
@@ -14,6 +13,7 @@ import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.RequestException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;

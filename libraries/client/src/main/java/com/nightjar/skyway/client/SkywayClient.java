@@ -1,12 +1,12 @@
 package com.nightjar.skyway.client;
 
-import com.nightjar.skyway.api.ClosureAnswer;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.nightjar.skyway.api.AlternativesAnswer;
 import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.AreaRequest;
 import com.nightjar.skyway.api.CheckAnswer;
 import com.nightjar.skyway.api.ClearanceAnswer;
+import com.nightjar.skyway.api.ClosureAnswer;
 import com.nightjar.skyway.api.ClusterAnswer;
 import com.nightjar.skyway.api.ConfigurationAnswer;
 import com.nightjar.skyway.api.Consistency;
@@ -153,7 +153,8 @@ public final class SkywayClient implements AutoCloseable {
 
   /** Returns the plans to cancel to reopen a closure, given any id from {@link #closeArea}. */
   public ClosureAnswer readClosure(PlanId id) {
-    return caller.sendRead(caller.listHomeEndpoints(id), "/v1/closures/" + id, null, ClosureAnswer.class);
+    return caller.sendRead(
+        caller.listHomeEndpoints(id), "/v1/closures/" + id, null, ClosureAnswer.class);
   }
 
   /** Runs any other call, such as {@code () -> client.readPlan(id)}, on a virtual thread. */

@@ -36,7 +36,9 @@ final class AuthorizationInterceptor implements ServerInterceptor {
           "AmendPlan",
           "CheckPlan",
           "SubmitFlight",
-          "CloseArea", "GetClosure", "GetPlan",
+          "CloseArea",
+          "GetClosure",
+          "GetPlan",
           "FindPlans",
           "ListPlans",
           "ListActivePlans");

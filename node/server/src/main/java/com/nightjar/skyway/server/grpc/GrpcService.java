@@ -270,26 +270,35 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
   }
 
   @Override
-  public void closeArea(SkywayProto.CloseAreaRequest request, StreamObserver<SkywayProto.GetPlanResponse> observer) {
+  public void closeArea(
+      SkywayProto.CloseAreaRequest request, StreamObserver<SkywayProto.GetPlanResponse> observer) {
     answerUnary(
         request,
         observer,
         context ->
-            services.closures()
-                .closeArea(context, decoder.decodePlan(request.getPlan()), request.hasAsOf() ? RequestDecoder.decodeTime(request.getAsOf()) : null)
+            services
+                .closures()
+                .closeArea(
+                    context,
+                    decoder.decodePlan(request.getPlan()),
+                    request.hasAsOf() ? RequestDecoder.decodeTime(request.getAsOf()) : null)
                 .thenApply(AnswerEncoder::encodePlanAnswer));
   }
 
   @Override
-  public void getClosure(SkywayProto.ClosureRequest request, StreamObserver<SkywayProto.ClosureResponse> observer) {
+  public void getClosure(
+      SkywayProto.ClosureRequest request, StreamObserver<SkywayProto.ClosureResponse> observer) {
     answerUnary(
         request,
         observer,
         context ->
-            services.closures()
+            services
+                .closures()
                 .getClosure(context, PlanId.parseId(request.getId()))
                 .thenApply(answer ->
-                    SkywayProto.ClosureResponse.newBuilder().addAllPlans(PlanEncoder.formatIds(answer.plans())).build()));
+                    SkywayProto.ClosureResponse.newBuilder()
+                        .addAllPlans(PlanEncoder.formatIds(answer.plans()))
+                        .build()));
   }
 
   @Override

@@ -134,11 +134,20 @@ final class Endpoints {
                   createClearanceResponse(context, answer)
                       .addHeader(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE));
       case CLOSE_AREA ->
-          services.closures().closeArea(context, parsePlan(request), request.getTimeParameter("as_of")).thenApply(Endpoints::createSuccess);
+          services
+              .closures()
+              .closeArea(context, parsePlan(request), request.getTimeParameter("as_of"))
+              .thenApply(Endpoints::createSuccess);
       case GET_CLOSURE ->
-          services.closures().getClosure(context, request.getPlanId()).thenApply(Endpoints::createSuccess);
+          services
+              .closures()
+              .getClosure(context, request.getPlanId())
+              .thenApply(Endpoints::createSuccess);
       case CHECK_REVISION ->
-          services.quarantine().checkRevision(context, request.getPlanId(), parsePlan(request)).thenApply(Endpoints::createSuccess);
+          services
+              .quarantine()
+              .checkRevision(context, request.getPlanId(), parsePlan(request))
+              .thenApply(Endpoints::createSuccess);
       case REVIEW_PLAN -> reviewPlan(request, context);
       case SUBMIT_FLIGHT -> submitFlight(request, context);
       case CONVERT_FLIGHT ->

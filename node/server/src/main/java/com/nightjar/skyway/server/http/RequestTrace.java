@@ -32,7 +32,8 @@ final class RequestTrace {
     return route != null
         && route.requiresAdmission()
         && !route.isSubmission()
-        && route != Route.CLOSE_AREA && route != Route.REVIEW_PLAN;
+        && route != Route.CLOSE_AREA
+        && route != Route.REVIEW_PLAN;
   }
 
   boolean isSubmission() {

@@ -82,7 +82,7 @@ public record ApiServices(
     ListingService listings = new ListingService(airspace, calls);
     SubmissionMetrics submissions = new SubmissionMetrics(registry);
     ReadService reads = new ReadService(airspace, config, calls, configurations, analyses);
- return new ApiServices(
+    return new ApiServices(
         config,
         replica,
         new RefusalGuard(
@@ -105,7 +105,7 @@ public record ApiServices(
         new FeedService(airspace, calls, scheduler, workers),
         new FlightService(airspace, calls, scheduler, plans, workers),
         new ClosureService(airspace, calls, plans, reads, workers),
- new QuarantineService(airspace, calls, listings, plans),
+        new QuarantineService(airspace, calls, listings, plans),
         new NodeRecoveryService(replica, config.layouts()),
         new StatusService(config, replica, plans, submissions, workers),
         new BufferBudget(responseBudget),

@@ -1,34 +1,34 @@
 package com.nightjar.skyway.server.service;
 
-import java.util.ArrayList;
-import com.nightjar.skyway.model.Airspace;
-import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.api.ConflictAnswer;
-import com.nightjar.skyway.model.PlanCodec;
-import com.nightjar.skyway.model.Positions;
-import com.nightjar.skyway.api.PlanStatus;
-import com.nightjar.skyway.model.PlanId;
-import org.jspecify.annotations.Nullable;
 import com.nightjar.skyway.api.PlanAnswer;
+import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.SubmitAnswer;
-import java.util.Objects;
-import com.nightjar.skyway.model.Plan;
-import com.nightjar.skyway.model.Replacement;
-import java.util.List;
-import java.util.function.Function;
-import java.util.concurrent.Executor;
-import com.nightjar.skyway.model.Window;
-import java.util.concurrent.TimeUnit;
-import com.nightjar.skyway.model.ErrorCode;
-import java.util.concurrent.CompletableFuture;
-import com.nightjar.skyway.model.Contingencies;
+import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Constraint;
+import com.nightjar.skyway.model.Contingencies;
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanCodec;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.Replacement;
+import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.server.service.ClosureVersions.Version;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One request to close an area. Each step reads the active versions that the request repeats, and
- * replaces them by one freeze over all their windows and its own. The request ends once a read shows
- * a single version that covers it, so the later of two concurrent requests merges both.
+ * replaces them by one freeze over all their windows and its own. The request ends once a read
+ * shows a single version that covers it, so the later of two concurrent requests merges both.
  */
 final class ClosureFiling {
   /** The wait for all verdicts together. */
@@ -56,8 +56,14 @@ final class ClosureFiling {
 
   /** {@code request} is a valid plan with only a freeze, which the caller may file. */
   ClosureFiling(
-      Airspace airspace, ReplicaCalls replica, PlanService plans, ReadService reads, Executor workers,
-      RequestContext context, Plan request, long asOfNanos) {
+      Airspace airspace,
+      ReplicaCalls replica,
+      PlanService plans,
+      ReadService reads,
+      Executor workers,
+      RequestContext context,
+      Plan request,
+      long asOfNanos) {
     this.airspace = airspace;
     this.replica = replica;
     this.plans = plans;
@@ -72,7 +78,10 @@ final class ClosureFiling {
     long ageMicros = TimeUnit.NANOSECONDS.toMicros(replica.getTimeNanos() - asOfNanos);
     readStartPosition = replica.getClockPosition();
     // That is exact only to about 100 ms, so a request also follows every plan of its session.
-    asOfPosition = Math.max(context.session(), readStartPosition - Positions.createPosition(Math.max(0, ageMicros), 0));
+    asOfPosition =
+        Math.max(
+            context.session(),
+            readStartPosition - Positions.createPosition(Math.max(0, ageMicros), 0));
   }
 
   /** Yields the closure's plan, which is inactive if it was reopened after the request was made. */
@@ -81,8 +90,8 @@ final class ClosureFiling {
         .readLatestPosition(context)
         .thenCompose(latestPosition -> {
           position = latestPosition;
-          return Futures.repeatStep(
-              () -> versions.listVersions(context, position).thenComposeAsync(this::takeStep, workers));
+          return Futures.repeatStep(() ->
+              versions.listVersions(context, position).thenComposeAsync(this::takeStep, workers));
         })
         .thenApply(_ -> Objects.requireNonNull(outcome))
         .exceptionally(this::throwFailure);
@@ -100,7 +109,8 @@ final class ClosureFiling {
       }
     }
     if (targets.size() == 1 && coversRequest(targets.getFirst().window())) {
-      return readOutcome(targets.getFirst().id(), targets.getFirst().position(), /* wasActive= */ true);
+      return readOutcome(
+          targets.getFirst().id(), targets.getFirst().position(), /* wasActive= */ true);
     }
     for (Version version : repeated) {
       if (repeated.stream().noneMatch(Version::isActive)
@@ -144,13 +154,16 @@ final class ClosureFiling {
         request
             .withEffects(List.of(), List.of(freeze.withWindow(window)), targets)
             .withOptions(request.options().withRetryCount(retryCount));
-    long until = Math.max(position, readStartPosition) + Positions.createPosition(MAX_READ_AGE_MICROS, 0);
+    long until =
+        Math.max(position, readStartPosition) + Positions.createPosition(MAX_READ_AGE_MICROS, 0);
     CompletableFuture<SubmitAnswer> submission =
-        plans.submitPlan(context.withSession(position), plan, WAIT_MILLIS, until, Function.identity());
+        plans.submitPlan(
+            context.withSession(position), plan, WAIT_MILLIS, until, Function.identity());
     replica.flushRequests();
     return submission.thenCompose(verdict -> {
       hasSavedPlan = true;
-      if (!(verdict.position() instanceof String text) || context.getRemainingMillis(WAIT_MILLIS) == 0) {
+      if (!(verdict.position() instanceof String text)
+          || context.getRemainingMillis(WAIT_MILLIS) == 0) {
         throw new RequestException(
             ErrorCode.OUTCOME_UNKNOWN,
             "plan %s is saved, but the closure is not confirmed after %d ms; send the same request again"
@@ -161,7 +174,8 @@ final class ClosureFiling {
       if (verdict.replacedBy() != null) {
         retryCount++;
       }
-      boolean hasLostRace = verdict.conflict() instanceof ConflictAnswer conflict && conflict.target() != null;
+      boolean hasLostRace =
+          verdict.conflict() instanceof ConflictAnswer conflict && conflict.target() != null;
       return verdict.status() == PlanStatus.ADMITTED || hasLostRace
           ? CompletableFuture.completedFuture(true)
           : readOutcome(verdict.id(), position, /* wasActive= */ false);
@@ -175,7 +189,8 @@ final class ClosureFiling {
     replica.flushRequests();
     return read.thenApply(answer -> {
       outcome = answer;
-      position = Math.max(position, Positions.parsePosition("through", answer.appliedSet().through()));
+      position =
+          Math.max(position, Positions.parsePosition("through", answer.appliedSet().through()));
       return wasActive && answer.replacedBy() != null;
     });
   }

@@ -1,26 +1,26 @@
 package com.nightjar.skyway.server.service;
 
-import com.nightjar.skyway.model.RequestException;
-import com.nightjar.skyway.api.Consistency;
-import com.nightjar.skyway.model.Airspace;
-import com.nightjar.skyway.model.PlanValidator;
-import com.nightjar.skyway.model.PlanId;
-import org.jspecify.annotations.Nullable;
-import com.nightjar.skyway.api.PlanAnswer;
-import java.util.Objects;
-import com.nightjar.skyway.model.Plan;
-import com.nightjar.skyway.model.Replacement;
-import java.util.List;
-import com.nightjar.skyway.api.ClosureAnswer;
-import java.util.function.Supplier;
-import com.nightjar.skyway.model.DecidedPlan;
-import java.util.concurrent.Executor;
-import com.nightjar.skyway.model.Window;
-import java.util.concurrent.CompletableFuture;
-import com.nightjar.skyway.replica.Query;
-import com.nightjar.skyway.model.Closures;
 import com.nightjar.skyway.api.AppliedSet;
+import com.nightjar.skyway.api.ClosureAnswer;
+import com.nightjar.skyway.api.Consistency;
+import com.nightjar.skyway.api.PlanAnswer;
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.Closures;
+import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.Replacement;
+import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.Window;
+import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.server.service.ClosureVersions.Version;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Closes areas so that any number of repetitions leave one freeze to cancel. */
 public final class ClosureService {
@@ -30,7 +30,12 @@ public final class ClosureService {
   private final ReadService reads;
   private final Executor workers;
 
-  ClosureService(Supplier<Airspace> airspace, ReplicaCalls replica, PlanService plans, ReadService reads, Executor workers) {
+  ClosureService(
+      Supplier<Airspace> airspace,
+      ReplicaCalls replica,
+      PlanService plans,
+      ReadService reads,
+      Executor workers) {
     this.airspace = airspace;
     this.replica = replica;
     this.plans = plans;
@@ -39,7 +44,8 @@ public final class ClosureService {
   }
 
   /** {@code asOfNanos} is the service time at which the request was first sent, or null for now. */
-  public CompletableFuture<PlanAnswer> closeArea(RequestContext context, Plan plan, @Nullable Long asOfNanos) {
+  public CompletableFuture<PlanAnswer> closeArea(
+      RequestContext context, Plan plan, @Nullable Long asOfNanos) {
     if (Closures.findOnlyFreeze(plan) == null || !plan.replaces().isEmpty()) {
       throw RequestException.createInvalid(
           "expected a plan with one constraint, a freeze, and without reservations and replaces");
@@ -48,7 +54,8 @@ public final class ClosureService {
     PlanValidator.validatePlan(plan, current);
     context.caller().authorizeFiling(plan);
     long sentNanos = Objects.requireNonNullElse(asOfNanos, replica.getTimeNanos());
-    return new ClosureFiling(current, replica, plans, reads, workers, context, plan, sentNanos).closeArea();
+    return new ClosureFiling(current, replica, plans, reads, workers, context, plan, sentNanos)
+        .closeArea();
   }
 
   /**
@@ -63,16 +70,21 @@ public final class ClosureService {
             .thenComposeAsync(
                 result -> {
                   if (!(result.value().decided() instanceof DecidedPlan decided)) {
-                    throw new UnknownPlanException("no decided plan has id " + id, AppliedSet.of(result.through()));
+                    throw new UnknownPlanException(
+                        "no decided plan has id " + id, AppliedSet.of(result.through()));
                   }
                   context.caller().authorizeReading(decided);
                   return Closures.findOnlyFreeze(decided.plan().decodePlan()) == null
                       ? CompletableFuture.completedFuture(List.of())
-                      : new ClosureVersions(replica, decided.plan()).listVersions(context, result.through());
+                      : new ClosureVersions(replica, decided.plan())
+                          .listVersions(context, result.through());
                 },
                 workers);
     return RemovedPlans.reportRemoval(
-        replica, context, id, versions.thenApply(found -> new ClosureAnswer(selectTargets(id, found))));
+        replica,
+        context,
+        id,
+        versions.thenApply(found -> new ClosureAnswer(selectTargets(id, found))));
   }
 
   private static List<PlanId> selectTargets(PlanId id, List<Version> versions) {
@@ -90,7 +102,8 @@ public final class ClosureService {
     Window window = last.window();
     List<PlanId> activeIds =
         versions.stream()
-            .filter(version -> version.isActive() && (version.isDeclaration() || version.isConcurrentWith(window)))
+            .filter(version ->
+                version.isActive() && (version.isDeclaration() || version.isConcurrentWith(window)))
             .map(Version::id)
             .toList();
     return activeIds.isEmpty() ? List.of(last.id()) : activeIds;

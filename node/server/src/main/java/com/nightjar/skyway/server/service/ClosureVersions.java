@@ -1,35 +1,41 @@
 package com.nightjar.skyway.server.service;
 
-import com.nightjar.skyway.model.PlanState;
 import com.nightjar.skyway.api.Consistency;
-import java.util.ArrayList;
-import com.nightjar.skyway.replica.ReadBound;
-import com.nightjar.skyway.model.PlanCodec;
-import com.nightjar.skyway.model.PlanValidator;
-import com.nightjar.skyway.model.Positions;
-import com.nightjar.skyway.model.PlanId;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import com.nightjar.skyway.model.Plan;
-import com.nightjar.skyway.model.Replacement;
-import com.nightjar.skyway.replica.PlanFilter;
-import java.util.List;
-import com.nightjar.skyway.model.Window;
-import java.util.concurrent.TimeUnit;
-import com.nightjar.skyway.replica.ReadResult;
-import java.util.concurrent.CompletableFuture;
-import com.nightjar.skyway.replica.Query;
-import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Closures;
+import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.EncodedPlan;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanCodec;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PlanState;
+import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.Replacement;
+import com.nightjar.skyway.model.Window;
+import com.nightjar.skyway.replica.PlanFilter;
+import com.nightjar.skyway.replica.Query;
+import com.nightjar.skyway.replica.ReadBound;
+import com.nightjar.skyway.replica.ReadResult;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
 /** The admitted plans that equal one closure apart from their windows, and overlap it in time. */
 final class ClosureVersions {
   /** The windows of concurrent requests with equal relative times differ by less than this. */
   private static final long MAX_CONCURRENT_SHIFT_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   /** One such plan, with its replacement as of the read. */
-  record Version(PlanId id, long position, Window window, boolean isDeclaration, @Nullable Replacement replacement) {
+  record Version(
+      PlanId id,
+      long position,
+      Window window,
+      boolean isDeclaration,
+      @Nullable Replacement replacement) {
     boolean isActive() {
       return replacement == null;
     }
@@ -72,7 +78,8 @@ final class ClosureVersions {
     long oldestNanos =
         replica.getTimeNanos() - TimeUnit.SECONDS.toNanos(PlanValidator.MAX_PAST_SECONDS);
     Window recent =
-        new Window(Math.clamp(oldestNanos, window.startNanos(), window.endNanos() - 1), window.endNanos());
+        new Window(
+            Math.clamp(oldestNanos, window.startNanos(), window.endNanos() - 1), window.endNanos());
     return replica
         .scanListing(
             context,
@@ -86,7 +93,12 @@ final class ClosureVersions {
               if (findEqualFreeze(record.decided().plan()) instanceof Constraint.Freeze other
                   && other.window().overlapsWindow(window)) {
                 versions.add(
-                    new Version(record.decided().getId(), record.getPosition(), other.window(), closure.isContingency(), record.replacement()));
+                    new Version(
+                        record.decided().getId(),
+                        record.getPosition(),
+                        other.window(),
+                        closure.isContingency(),
+                        record.replacement()));
               }
               return true;
             })
@@ -95,7 +107,8 @@ final class ClosureVersions {
 
   private Constraint.@Nullable Freeze findEqualFreeze(EncodedPlan encoded) {
     PlanCodec.Header header = PlanCodec.decodeHeader(encoded.content());
-    if (!header.operator().equals(closure.operator()) || !header.reference().equals(closure.reference())) {
+    if (!header.operator().equals(closure.operator())
+        || !header.reference().equals(closure.reference())) {
       return null;
     }
     Plan plan = encoded.decodePlan();

@@ -26,7 +26,8 @@ public final class Failures {
   static RequestException getWriteFailure(Throwable failure, boolean mayHaveSavedPlan) {
     RequestException error = getRequestException(failure);
     return mayHaveSavedPlan && error.getCode() != ErrorCode.OUTCOME_UNKNOWN
-        ? new RequestException(ErrorCode.OUTCOME_UNKNOWN, error.getMessage() + "; send the same request again")
+        ? new RequestException(
+            ErrorCode.OUTCOME_UNKNOWN, error.getMessage() + "; send the same request again")
         : error;
   }
 }

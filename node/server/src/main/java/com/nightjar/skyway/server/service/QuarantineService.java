@@ -1,7 +1,7 @@
 package com.nightjar.skyway.server.service;
 
-import com.nightjar.skyway.api.CheckAnswer;
 import com.nightjar.skyway.api.AppliedSet;
+import com.nightjar.skyway.api.CheckAnswer;
 import com.nightjar.skyway.api.Consistency;
 import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.ListingAnswer;
@@ -115,14 +115,16 @@ public final class QuarantineService {
   }
 
   /** Returns the dry run that {@link #reviewPlan} makes of {@code revision}. */
-  public CompletableFuture<CheckAnswer> checkRevision(RequestContext context, PlanId id, Plan revision) {
+  public CompletableFuture<CheckAnswer> checkRevision(
+      RequestContext context, PlanId id, Plan revision) {
     context.caller().authorizeReading();
     CompletableFuture<CheckAnswer> answer =
         replica
             .runQuery(context.withConsistency(Consistency.LATEST), new Query.PlanById(id))
             .thenCompose(result -> {
               DecidedPlan entry = requireQuarantined(context.caller(), id, result);
-              return plans.checkPlan(delegateToOwner(context, entry, revision, result.through()), revision);
+              return plans.checkPlan(
+                  delegateToOwner(context, entry, revision, result.through()), revision);
             });
     return RemovedPlans.reportRemoval(replica, context, id, answer);
   }

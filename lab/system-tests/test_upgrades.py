@@ -102,7 +102,7 @@ def test_silent_flight_of_0_1_0_can_be_amended_under_a_full_noise_cap():
         assert result.parse_json_lines()[0]["status"] == "admitted", result
 
 
-def test_cluster_that_0_1_0_restored_but_never_started_serves():
+def test_cluster_that_0_1_0_restored_but_never_started_serves_after_bootstrap():
     with Cluster(region_count=1, launcher=get_launcher("0.1.0")) as cluster:
         cluster.submit_plan(create_flight("first", get_slot_start(3600), units=4))
         cluster.run_command("backup", "--output=backup")
@@ -111,6 +111,8 @@ def test_cluster_that_0_1_0_restored_but_never_started_serves():
         cluster.use_successor("restored")
         cluster.launcher = CURRENT_LAUNCHER
         cluster.launch_nodes()
+        cluster.wait_until_live()
+        cluster.run_command("cluster", "bootstrap")
         assert cluster.poll_until_healthy(timeout_seconds=25), cluster.read_health()
 
 

@@ -2,6 +2,7 @@ package com.nightjar.skyway.cli.recovery;
 
 import com.nightjar.skyway.api.RecoveryAnswer;
 import com.nightjar.skyway.api.RecoveryStatement;
+import com.nightjar.skyway.model.Topology;
 import java.util.List;
 import java.util.Optional;
 import picocli.CommandLine.Command;
@@ -23,6 +24,13 @@ public final class AttestCommand extends ResumeCommand {
 
   @Override
   Optional<String> findRefusal(GroupRecovery group) {
+    List<Topology.Node> unstoppedNodes = ProcessProbe.listNodesWithProcess(group.missingNodes());
+    if (!unstoppedNodes.isEmpty()) {
+      return Optional.of(
+          "the processes of "
+              + GroupRecovery.joinNames(unstoppedNodes)
+              + " do not answer, but still hold their ports; stop them, or let them continue");
+    }
     return group.meetsEveryMajority(RecoveryAnswer::witness)
         ? Optional.empty()
         : Optional.of(
@@ -41,9 +49,10 @@ public final class AttestCommand extends ResumeCommand {
     return "the disks of "
         + NodeRecovery.joinNames(listRecipients(group))
         + " are not old copies, that no earlier machine of these nodes runs again"
-        + (group.missingNames().isEmpty()
+        + (group.missingNodes().isEmpty()
             ? ""
-            : ", and that these nodes are stopped: " + String.join(", ", group.missingNames()));
+            : ", and that these nodes are stopped: "
+                + GroupRecovery.joinNames(group.missingNodes()));
   }
 
   @Override

@@ -1,11 +1,17 @@
 package com.nightjar.skyway.cli.recovery;
 
 import com.nightjar.skyway.api.RecoveryAnswer;
+import com.nightjar.skyway.model.Topology;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
-/** The nodes of one shard group that have answered, and the names of those that have not. */
-record GroupRecovery(String name, List<NodeRecovery> answers, List<String> missingNames) {
+/** The nodes of one shard group that have answered, and those that have not. */
+record GroupRecovery(String name, List<NodeRecovery> answers, List<Topology.Node> missingNodes) {
+  static String joinNames(List<Topology.Node> nodes) {
+    return nodes.stream().map(Topology.Node::name).collect(Collectors.joining(", "));
+  }
+
   List<NodeRecovery> listNodes(Predicate<RecoveryAnswer> filter) {
     return answers.stream().filter(answer -> filter.test(answer.state())).toList();
   }
@@ -16,11 +22,11 @@ record GroupRecovery(String name, List<NodeRecovery> answers, List<String> missi
   }
 
   boolean hasMajority() {
-    return answers.size() > missingNames.size();
+    return answers.size() > missingNodes.size();
   }
 
   /** Returns whether every majority of the group has a node that {@code filter} accepts. */
   boolean meetsEveryMajority(Predicate<RecoveryAnswer> filter) {
-    return 2 * listNodes(filter).size() >= answers.size() + missingNames.size();
+    return 2 * listNodes(filter).size() >= answers.size() + missingNodes.size();
   }
 }

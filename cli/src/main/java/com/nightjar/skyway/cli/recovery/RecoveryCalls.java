@@ -96,7 +96,7 @@ final class RecoveryCalls {
       answers.stream()
           .filter(answer -> answer.node().name().equals(node.name()))
           .findFirst()
-          .ifPresentOrElse(group.answers()::add, () -> group.missingNames().add(node.name()));
+          .ifPresentOrElse(group.answers()::add, () -> group.missingNodes().add(node));
     }
     return groups;
   }

@@ -49,7 +49,9 @@ abstract class ResumeCommand implements Callable<Integer> {
         Optional<String> refusal =
             group.hasMajority()
                 ? findRefusal(group)
-                : Optional.of("no majority answers; start more of " + group.missingNames());
+                : Optional.of(
+                    "no majority answers; start more of "
+                        + GroupRecovery.joinNames(group.missingNodes()));
         String prefix = group.name() + ": ";
         if (group.hasMajority() && !group.isWaiting()) {
           output.println(prefix + "needs no statement");

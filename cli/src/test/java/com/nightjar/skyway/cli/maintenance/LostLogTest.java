@@ -43,6 +43,7 @@ final class LostLogTest {
       }
       cluster.nodes.getProcess("r0-1").killProcess();
       Directories.deleteTree(cluster.nodes.getDataDirectory("r0-1"));
+      TestCluster.eraseStartMarkers(cluster.cluster, "r0-1");
       if (isOtherShardDown) {
         cluster.nodes.getProcess(NODE_NAME).requestStop();
         cluster.nodes.getProcess(NODE_NAME).waitForExit();
@@ -67,7 +68,7 @@ final class LostLogTest {
           cluster.cluster.getTopology().nodes().getLast(),
           recovery -> {
             assertThat(recovery.voting()).isFalse();
-            return recovery.detail().contains("restore a backup");
+            return recovery.detail().contains("skyway salvage");
           });
     }
   }

@@ -13,7 +13,10 @@ import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
+import com.nightjar.skyway.storage.Directories;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -78,6 +81,10 @@ final class RecoveryCommandsTest {
     TestCluster.eraseRestartRecords(cluster);
     startNodes("skyway cluster attest", 0, 1);
     assertThat(runClusterCommand(1, "bootstrap")).contains("has run before");
+    // Like a paused process, this socket accepts connections only in the kernel.
+    try (var _ = new ServerSocket(getNode(2).apiPort(), 50, InetAddress.getLoopbackAddress())) {
+      assertThat(runClusterCommand(1, "attest")).contains("r2-0 do not answer, but still hold");
+    }
     assertThat(runClusterCommand(0, "attest", "--dry-run")).contains("are stopped: r2-0");
     assertThatThrownBy(() -> submitStatement(new RecoveryStatement.CurrentDisk("0".repeat(16))))
         .hasMessageContaining("another incarnation");
@@ -106,7 +113,8 @@ final class RecoveryCommandsTest {
       }
     }
 
-    startNodes("(waiting with data: r2-0; empty: r0-0; corrupt: r1-0); too few disks", 0, 1, 2);
+    startNodes(
+        "(waiting with data: r2-0; data missing or corrupt: r0-0, r1-0); too few disks", 0, 1, 2);
     assertThat(runClusterCommand(1, "attest")).contains("r0-0, r1-0 are empty");
     assertThat(runClusterCommand(1, "bootstrap")).contains("has run before");
     Duration timeout = Duration.ofSeconds(5);
@@ -115,6 +123,42 @@ final class RecoveryCommandsTest {
       assertThatThrownBy(() -> client.submitPlan(TestCluster.createFlight("rival", 0, window)))
           .hasMessageContaining("too few disks");
     }
+  }
+
+  @Test
+  void waitsWhileNoDataVolumeIsMounted() throws Exception {
+    for (int region = 0; region < 3; region++) {
+      // The mount point of a separate log disk does not prevent a first start.
+      Files.createDirectories(
+          nodes.getDataDirectory(getNode(region).name()).resolve("state/log/lost+found"));
+    }
+    nodes.startAllNodes();
+    nodes.waitUntilHealthy();
+    assertThat(submitFlight(0, 0)).isEqualTo(PlanStatus.ADMITTED);
+    nodes.stopAllNodes();
+    Path dataRoot = directory.resolve("data");
+    Path volumes = Files.move(dataRoot, directory.resolve("volumes"));
+
+    startNodes("data missing or corrupt: r0-0, r1-0, r2-0", 0, 1, 2);
+    assertThat(runClusterCommand(1, "bootstrap")).contains("has run before");
+
+    nodes.stopAllNodes();
+    Directories.deleteTree(dataRoot);
+    Files.move(volumes, dataRoot);
+    nodes.startAllNodes();
+    nodes.waitUntilHealthy();
+    assertThat(submitFlight(1, 0)).isEqualTo(PlanStatus.EXCLUDED);
+  }
+
+  /** The manifest of an earlier release has no deadline. */
+  @Test
+  void needsBootstrapWithoutFirstStartDeadline() throws Exception {
+    Path manifest = cluster.getPath().resolve("cluster.json");
+    Files.writeString(
+        manifest, Files.readString(manifest).replaceAll("\"first_start_deadline\"[^,]*,", ""));
+    startNodes("r0-0, r1-0, r2-0); nothing proves that the cluster is new", 0, 1, 2);
+    assertThat(runClusterCommand(0, "bootstrap")).contains("voting now");
+    assertThat(submitFlight(0, 0)).isEqualTo(PlanStatus.ADMITTED);
   }
 
   private String createToken(String scopes) {

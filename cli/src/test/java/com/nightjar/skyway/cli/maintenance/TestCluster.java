@@ -24,6 +24,7 @@ import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
+import com.nightjar.skyway.server.cluster.NodeLayoutCopy;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -108,14 +109,29 @@ final class TestCluster implements AutoCloseable {
 
   /** Makes the next start of each node one after a reboot. */
   static void eraseRestartRecords(ClusterDirectory cluster) throws IOException {
-    Path directory =
-        Path.of("/dev/shm/skyway-" + Files.getAttribute(Path.of("/proc/self"), "unix:uid"));
     try (DirectoryStream<Path> records =
-        Files.newDirectoryStream(directory, cluster.getClusterId() + "-*")) {
+        Files.newDirectoryStream(getMemoryDirectory(), cluster.getClusterId() + "-*")) {
       for (Path record : records) {
         Files.delete(record);
       }
     }
+  }
+
+  /** Makes the next start of {@code nodeName} one on a rebuilt machine. */
+  static void eraseStartMarkers(ClusterDirectory cluster, String nodeName) throws IOException {
+    String home = System.getenv().getOrDefault("HOME", System.getProperty("user.home"));
+    String stateHome = System.getenv().getOrDefault("XDG_STATE_HOME", home + "/.local/state");
+    for (Path directory :
+        List.of(
+            new NodeLayoutCopy(cluster, nodeName).getDirectory(),
+            Path.of(stateHome, "skyway/start-markers"),
+            getMemoryDirectory())) {
+      Files.deleteIfExists(directory.resolve("started-" + cluster.getClusterId() + "-" + nodeName));
+    }
+  }
+
+  private static Path getMemoryDirectory() throws IOException {
+    return Path.of("/dev/shm/skyway-" + Files.getAttribute(Path.of("/proc/self"), "unix:uid"));
   }
 
   static void waitForRecoveryState(

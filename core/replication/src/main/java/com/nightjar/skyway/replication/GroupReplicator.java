@@ -161,7 +161,7 @@ final class GroupReplicator implements Replicator {
           "peer " + peer + " is not another member of a group of " + member.memberCount);
     }
     Frame frame = decoder.decodeFrame(buffer);
-    clock.updateNow();
+    startStep();
     if (!Epochs.acceptFrame(streams, frame)) {
       return;
     }
@@ -182,7 +182,7 @@ final class GroupReplicator implements Replicator {
 
   @Override
   public void handleLogSynced(long sequence) {
-    clock.updateNow();
+    startStep();
     writer.handleSynced(sequence, sender::queueVote);
     resumption.updateRecord();
     streams.forEach(votes::countVotes);
@@ -193,7 +193,7 @@ final class GroupReplicator implements Replicator {
   @Override
   public void flushOutput() {
     requireStarted(true, "flushOutput");
-    clock.updateNow();
+    startStep();
     synchronizer.steerClocks();
     suspensions.suspendSilentPeers();
     if (clock.getNowMicros() - lagsRefreshedAtMicros >= Timing.LAG_REFRESH_INTERVAL_MICROS) {
@@ -229,7 +229,7 @@ final class GroupReplicator implements Replicator {
   @Override
   public void sendDueFrames() {
     requireStarted(true, "sendDueFrames");
-    clock.updateNow();
+    startStep();
     ownLeader.advanceWatermark();
     sender.sendDueFrames();
     publishChanges();
@@ -279,7 +279,9 @@ final class GroupReplicator implements Replicator {
       return false;
     }
     switch (statement) {
-      case OperatorStatement.CurrentDisk _, OperatorStatement.NewGroup _ -> recovery.attestMember();
+      // By then, an earlier process on another machine detects its pause.
+      case OperatorStatement.CurrentDisk _ -> recovery.attestMember(Resumption.MAX_PAUSE_MICROS);
+      case OperatorStatement.NewGroup _ -> recovery.attestMember(0);
       case OperatorStatement.CurrentTime _ -> synchronizer.removeLag();
     }
     return true;
@@ -414,6 +416,14 @@ final class GroupReplicator implements Replicator {
         synchronizer.getLagMicros(),
         member.watermarkLeadMicros,
         member.pollIntervals);
+  }
+
+  /** Precedes every step that can count or send a vote. */
+  private void startStep() {
+    clock.updateNow();
+    if (resumption.pollPause()) {
+      recovery.startRecovery();
+    }
   }
 
   private void applyFrame(PeerLink link, Frame frame) {

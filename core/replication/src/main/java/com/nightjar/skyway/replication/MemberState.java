@@ -32,7 +32,10 @@ final class MemberState {
   /** See {@link Resumption}. It ends with the incarnation. */
   boolean isResumed;
 
-  /** How many processes have resumed with this log. */
+  /** This process voted until a pause, and has resumed after it. It ends at the next vote. */
+  boolean wasPausedAsVoter;
+
+  /** How often the member has resumed with this log. */
   long resumptionCount;
 
   /** The incarnation of this process. It is current while it equals its entry in the vector. */
@@ -46,6 +49,9 @@ final class MemberState {
 
   /** See {@link Replicator#setFirstStartBlocked}. */
   boolean isFirstStartBlocked;
+
+  /** The service time has reached {@link RecoveryConfig#firstStartDeadlineMicros}. */
+  boolean hasFirstStartExpired = true;
 
   /** Recovery has enough answers. The member votes as soon as its plan store is complete. */
   boolean hasRecoveryQuorum;
@@ -118,13 +124,18 @@ final class MemberState {
   void startIncarnation() {
     ownIncarnation = (((incarnations[memberIndex] >>> NONCE_BITS) + 1) << NONCE_BITS) | nonce;
     incarnations[memberIndex] = ownIncarnation;
-    hasRecoveryQuorum = false;
     isResumed = false;
+    wasPausedAsVoter = false;
+    longSilentMask = 0;
+    absentMask = 0;
+    resetRecovery();
+  }
+
+  private void resetRecovery() {
+    hasRecoveryQuorum = false;
     isVoting = false;
     isAttested = false;
     silentMask = 0;
-    longSilentMask = 0;
-    absentMask = 0;
     proxyMask = 0;
     changeCount++;
   }
@@ -136,7 +147,7 @@ final class MemberState {
       ownIncarnation = previous + 1;
       incarnations[memberIndex] = ownIncarnation;
       resumptionCount++;
-      changeCount++;
+      resetRecovery();
     }
     return isResumed;
   }
@@ -194,6 +205,7 @@ final class MemberState {
         getDurableSuspendedMask(),
         proxyMask,
         isFirstStartBlocked,
+        hasFirstStartExpired,
         isUnused());
   }
 }

@@ -27,9 +27,11 @@ final class Recovery {
   private final ListenerQueue events;
   private final RecoveryMessage message;
   private final @Nullable Answer[] answers;
+  private final long firstStartDeadlineMicros;
 
   private long startedAtMicros;
 
+  private long attestationDueMicros = Long.MAX_VALUE;
   private boolean isFounder;
 
   Recovery(
@@ -46,6 +48,7 @@ final class Recovery {
     this.events = events;
     this.message = new RecoveryMessage(config.memberNames());
 
+    this.firstStartDeadlineMicros = config.recovery().firstStartDeadlineMicros();
     this.answers = new Answer[member.memberCount];
   }
 
@@ -59,6 +62,7 @@ final class Recovery {
   void startRecovery() {
     streams.forEach(stream -> stream.setFences(FenceState.NONE.inheritState(stream.getFences())));
     Arrays.fill(answers, null);
+    attestationDueMicros = Long.MAX_VALUE;
     startedAtMicros = clock.getNowMicros();
   }
 
@@ -79,6 +83,8 @@ final class Recovery {
   }
 
   void advanceRecovery() {
+    member.hasFirstStartExpired = clock.getServiceMicros() >= firstStartDeadlineMicros;
+    applyDueAttestation();
     if (member.isVoting
         || member.durableIncarnations[member.memberIndex] != member.ownIncarnation) {
       return;
@@ -90,15 +96,27 @@ final class Recovery {
       member.isWitness = true;
       if (member.isWitnessDurable && streams.stream().allMatch(Recovery::hasDurableFences)) {
         member.isVoting = true;
+        member.wasPausedAsVoter = false;
         member.changeCount++;
       }
     }
   }
 
-  /** Records that the disk lacks nothing, by the statement of an operator. */
-  void attestMember() {
-    member.isAttested = !member.isVoting;
-    member.changeCount++;
+  /**
+   * Records that the disk lacks nothing, by the statement of an operator. It takes effect once this
+   * process has run for {@code minUptimeMicros}.
+   */
+  void attestMember(long minUptimeMicros) {
+    attestationDueMicros = minUptimeMicros;
+    applyDueAttestation();
+  }
+
+  private void applyDueAttestation() {
+    if (clock.getNowMicros() >= attestationDueMicros) {
+      attestationDueMicros = Long.MAX_VALUE;
+      member.isAttested = !member.isVoting;
+      member.changeCount++;
+    }
   }
 
   RecoveryStatus createStatus(boolean isAwaitingProxies) {
@@ -140,7 +158,7 @@ final class Recovery {
       if (quorum.hasMajority() && !member.hasClockQuorum) {
         return message.describeAnswers(quorum) + RecoveryMessage.DIFFERENT_CLOCKS;
       }
-      if (quorum.hasResumedQuorum()) {
+      if (quorum.hasResumedQuorum() || quorum.hasVoterAfterPause()) {
         return message.describeAnswers(quorum) + RecoveryMessage.CATCHING_UP;
       }
       return message.describeAnswers(quorum)
@@ -165,6 +183,8 @@ final class Recovery {
         && first.report.recovery().hasLostData() == second.report.recovery().hasLostData()
         && first.report.recovery().isFirstStartBlocked()
             == second.report.recovery().isFirstStartBlocked()
+        && first.report.recovery().hasFirstStartExpired()
+            == second.report.recovery().hasFirstStartExpired()
         && first.getAbsentMask(member) == second.getAbsentMask(member)
         && first.getProxyMask(member) == second.getProxyMask(member);
   }
@@ -173,7 +193,7 @@ final class Recovery {
     long now = clock.getNowMicros();
     List<Answer> satisfied = listAnswers(answer -> answer.refreshSatisfaction(streams, now));
     RecoveryQuorum quorum = new RecoveryQuorum(member, satisfied);
-    if (quorum.hasVoterQuorum()) {
+    if (quorum.hasVoterQuorum() || quorum.hasVoterAfterPause()) {
       return true;
     }
     if (quorum.isComplete(hasPromise())

@@ -25,7 +25,7 @@ final class RecoveryMessage {
         members,
         "empty",
         quorum.getEmptyMask() & ~quorum.getLostDataMask() & ~quorum.getUnattestedUnusedMask());
-    addMembers(members, "corrupt", quorum.getLostDataMask());
+    addMembers(members, "data missing or corrupt", quorum.getLostDataMask());
     addMembers(members, "suspended", quorum.getMissingMask() & quorum.getProxyMask());
     addMembers(members, "missing", quorum.getMissingMask() & ~quorum.getProxyMask());
     int answerCount = memberNames.size() - Integer.bitCount(quorum.getMissingMask());
@@ -50,6 +50,10 @@ final class RecoveryMessage {
           + " or restore a backup if all disks are lost";
     }
     if (!hasPromise && quorum.getLostDataMask() == 0) {
+      if (quorum.hasMajority() && quorum.hasFirstStartExpired()) {
+        return "nothing proves that the cluster is new: start the nodes with their data volumes, or"
+            + " run `skyway cluster bootstrap` if the cluster has never run";
+      }
       return (quorum.getMissingMask() == 0
               ? "a first start needs every node of the other shards: start the missing nodes"
               : "a first start needs every member: start the missing nodes")
@@ -65,8 +69,7 @@ final class RecoveryMessage {
           + " `skyway cluster attest` if they are stopped and no waiting disk is an old copy";
     }
     return "too few disks hold data to prove that no acknowledged plan is lost: "
-        + (quorum.getMissingMask() == 0 ? "" : "start the missing nodes with their data, or ")
-        + "stop all nodes and run `skyway salvage`";
+        + "start the nodes with their data volumes, or stop all nodes and run `skyway salvage`";
   }
 
   private void addMembers(StringJoiner text, String label, int mask) {

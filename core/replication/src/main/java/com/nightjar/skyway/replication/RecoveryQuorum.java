@@ -18,6 +18,7 @@ final class RecoveryQuorum {
   private int resumedMask;
   private int absentMask;
   private boolean isFirstStartBlocked;
+  private boolean hasFirstStartExpired;
 
   RecoveryQuorum(MemberState member, List<Answer> answers) {
     this.member = member;
@@ -43,6 +44,14 @@ final class RecoveryQuorum {
     return Integer.bitCount(voterMask) > member.getFaultLimit();
   }
 
+  /**
+   * Returns whether this member was only paused, and a voter has answered. After an attestation,
+   * every voter knows the incarnations that supersede the earlier processes.
+   */
+  boolean hasVoterAfterPause() {
+    return member.wasPausedAsVoter && voterMask != 0;
+  }
+
   /** Returns whether any rule holds. All but {@link #hasVoterQuorum} need confirmed answers. */
   boolean isComplete(boolean hasPromise) {
     return hasAttestedQuorum()
@@ -51,6 +60,7 @@ final class RecoveryQuorum {
         || (!hasPromise
             && !member.isSuccessor
             && !isFirstStartBlocked
+            && !hasFirstStartExpired
             && lostDataMask == 0
             && getMissingMask() == 0);
   }
@@ -65,6 +75,10 @@ final class RecoveryQuorum {
         && voterMask != 0
         && (getMissingMask() & ~(absentMask | proxyMask)) == 0
         && 1 + Integer.bitCount(voterMask | resumedMask) >= member.majority;
+  }
+
+  boolean hasFirstStartExpired() {
+    return hasFirstStartExpired;
   }
 
   boolean hasMajority() {
@@ -129,5 +143,6 @@ final class RecoveryQuorum {
     unusedMask |= report.isUnused() ? bit : 0;
     lostDataMask |= report.hasLostData() && !report.isUnused() ? bit : 0;
     isFirstStartBlocked |= report.isFirstStartBlocked();
+    hasFirstStartExpired |= report.hasFirstStartExpired();
   }
 }

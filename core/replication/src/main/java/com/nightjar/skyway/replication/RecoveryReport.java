@@ -11,6 +11,7 @@ package com.nightjar.skyway.replication;
  * @param suspendedMask the members whose suspension the sender has synced
  * @param proxyMask the suspended members whose proxy the sender holds
  * @param isFirstStartBlocked see {@link Replicator#setFirstStartBlocked}
+ * @param hasFirstStartExpired see {@link MemberState#hasFirstStartExpired}
  * @param isUnused see {@link Replicator#markUnused}
  */
 record RecoveryReport(
@@ -21,7 +22,8 @@ record RecoveryReport(
     int suspendedMask,
     int proxyMask,
     boolean isFirstStartBlocked,
+    boolean hasFirstStartExpired,
     boolean isUnused) {
   static final RecoveryReport EMPTY =
-      new RecoveryReport(false, false, false, 0, 0, 0, false, false);
+      new RecoveryReport(false, false, false, 0, 0, 0, false, false, false);
 }

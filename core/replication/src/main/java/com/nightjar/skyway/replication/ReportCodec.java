@@ -18,6 +18,7 @@ final class ReportCodec {
   private static final int MASKS_FLAG = 8;
   private static final int FIRST_START_BLOCKED_FLAG = 16;
   private static final int UNUSED_FLAG = 32;
+  private static final int FIRST_START_EXPIRED_FLAG = 64;
 
   // The flags of a stream report announce its optional fields.
   private static final int OLDER_TAIL_FLAG = 1;
@@ -91,6 +92,7 @@ final class ReportCodec {
                 | (report.hasLostData() ? LOST_DATA_FLAG : 0)
                 | (hasMasks ? MASKS_FLAG : 0)
                 | (report.isFirstStartBlocked() ? FIRST_START_BLOCKED_FLAG : 0)
+                | (report.hasFirstStartExpired() ? FIRST_START_EXPIRED_FLAG : 0)
                 | (report.isUnused() ? UNUSED_FLAG : 0)));
     if (hasMasks) {
       output.putInt(report.silentMask()).putInt(report.suspendedMask()).putInt(report.proxyMask());
@@ -145,6 +147,7 @@ final class ReportCodec {
         hasMasks ? input.getInt() & fullMask : 0,
         hasMasks ? input.getInt() & fullMask : 0,
         (flags & FIRST_START_BLOCKED_FLAG) != 0,
+        (flags & FIRST_START_EXPIRED_FLAG) != 0,
         (flags & UNUSED_FLAG) != 0);
   }
 

@@ -4,13 +4,20 @@ package com.nightjar.skyway.replication;
  * Lets a voter that restarts within one boot continue like one that was paused. Its {@link
  * RestartRecord} proves that its log lacks nothing that it has reported. It takes the very next
  * incarnation, so whatever has superseded the previous process supersedes this one too.
+ *
+ * <p>A process that was paused for {@link #MAX_PAUSE_MICROS} must resume too, because its member
+ * may have been moved to another machine and attested meanwhile.
  */
 final class Resumption {
+  /** No shorter than the time for which a replica without a majority answers reads. */
+  static final long MAX_PAUSE_MICROS = 10_000_000;
+
   private final ReplicationEnvironment environment;
   private final MemberState member;
   private final MemberClock clock;
   private RestartRecord storedRecord = RestartRecord.NONE;
   private long startedAtMicros;
+  private long lastPollMicros;
 
   Resumption(ReplicationEnvironment environment, MemberState member, MemberClock clock) {
     this.environment = environment;
@@ -32,12 +39,28 @@ final class Resumption {
             && loggedIncarnation <= storedRecord.incarnation()
             && storedRecord.syncedSequence() <= member.durableSequence;
     startedAtMicros = clock.getNowMicros();
+    lastPollMicros = startedAtMicros;
     boolean isResumed =
         isLogCurrent
             && storedRecord.incarnation() != 0
             && member.resumeIncarnation(storedRecord.incarnation());
     member.absentMask = isResumed ? storedRecord.absentMask() : 0;
     return isResumed;
+  }
+
+  /** Takes another incarnation after a long pause of this process, and returns whether it did. */
+  boolean pollPause() {
+    long pauseMicros = clock.getNowMicros() - lastPollMicros;
+    lastPollMicros = clock.getNowMicros();
+    if (pauseMicros < MAX_PAUSE_MICROS) {
+      return false;
+    }
+    member.wasPausedAsVoter |= member.isVoting;
+    if (!canResume() || !member.resumeIncarnation(member.ownIncarnation)) {
+      member.startIncarnation();
+    }
+    updateRecord();
+    return true;
   }
 
   /**
@@ -61,8 +84,12 @@ final class Resumption {
     }
   }
 
+  private boolean canResume() {
+    return member.isVoting || member.isResumed;
+  }
+
   private RestartRecord createRecord() {
-    if (!member.isVoting && !member.isResumed) {
+    if (!canResume()) {
       return RestartRecord.NONE;
     }
     return member.durableIncarnations[member.memberIndex] == member.ownIncarnation

@@ -22,7 +22,8 @@ final class ScriptedMember implements ReplicationEnvironment, ReplicationListene
   long watermark;
   long clockErrorMicros;
   long peerOriginPosition;
-  RecoveryReport peerRecoveryReport = new RecoveryReport(true, false, false, 0, 0, 0, false, false);
+  RecoveryReport peerRecoveryReport =
+      new RecoveryReport(true, false, false, 0, 0, 0, false, false, false);
   LinkReport peerLinkReport = LinkReport.EMPTY;
   Frame lastFrame;
 

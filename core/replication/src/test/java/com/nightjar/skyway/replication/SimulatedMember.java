@@ -16,6 +16,7 @@ final class SimulatedMember implements ReplicationEnvironment {
   long clockErrorMicros;
   long monotonicErrorMicros;
   long originPosition;
+  long firstStartDeadlineMicros = Long.MAX_VALUE;
   long syncMicros = 1_000;
   long snapshotMicros = 200_000;
   long sentBulkByteCount;
@@ -67,7 +68,7 @@ final class SimulatedMember implements ReplicationEnvironment {
             index,
             group.random.nextLong(),
             group.flushIntervalMicros,
-            new RecoveryConfig(originPosition));
+            new RecoveryConfig(originPosition, firstStartDeadlineMicros));
     replicator = Replicators.createReplicator(config, this, listener);
     for (SimulatedDisk.StoredRecord record : disk.records) {
       replicator.replayRecord(record.sequence(), ByteBuffer.wrap(record.bytes()));

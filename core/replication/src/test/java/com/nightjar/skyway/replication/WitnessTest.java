@@ -114,6 +114,35 @@ class WitnessTest {
         .noneMatch(member -> member.attestMember(OperatorStatement.NewGroup::new));
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 1", "3, 3", "3, 1"})
+  void needsStatementOnceFirstStartHasExpiredForAnyMember(int memberCount, int expiredCount) {
+    SimulatedGroup group = new SimulatedGroup(memberCount, 1);
+    group
+        .members
+        .subList(0, expiredCount)
+        .forEach(member -> member.firstStartDeadlineMicros = group.getWallMicros());
+    group.startAllMembers();
+    requireWaiting(group, group.members, "data volumes", "skyway cluster bootstrap");
+    attestMembers(group.members, OperatorStatement.NewGroup::new);
+    group.verifyConvergence();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-3_600, 3_600})
+  void judgesFirstStartDeadlineByMedianClock(long remainingSeconds) {
+    SimulatedGroup group = new SimulatedGroup(3, 1);
+    long remainingMicros = remainingSeconds * SECOND_MICROS;
+    group.members.forEach(
+        member -> member.firstStartDeadlineMicros = group.getWallMicros() + remainingMicros);
+    group.getMember(0).clockErrorMicros = 2 * remainingMicros;
+    group.startAllMembers();
+    group.runFor(4 * SECOND_MICROS);
+    assertThat(group.members)
+        .extracting(SimulatedMember::isVoting)
+        .containsOnly(remainingSeconds > 0);
+  }
+
   @Test
   void waitsForRestoredStoreThatMajorityLacks() {
     SimulatedGroup group = new SimulatedGroup(3, 1);

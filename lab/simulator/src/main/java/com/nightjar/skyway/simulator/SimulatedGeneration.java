@@ -75,7 +75,7 @@ final class SimulatedGeneration {
         cluster.getRandom().nextLong(),
         cluster.getConfig().flushIntervalMicros(),
         threadCount,
-        new RecoveryConfig(0),
+        RecoveryConfig.DEFAULT,
         indexLimitBytes,
         identity);
   }

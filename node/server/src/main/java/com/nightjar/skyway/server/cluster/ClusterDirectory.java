@@ -20,6 +20,9 @@ import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -30,6 +33,9 @@ import java.util.zip.CRC32C;
 
 /** A cluster's identity, topology, airspace, shard map and keys. Every node has a copy. */
 public final class ClusterDirectory {
+  /** For how long after its creation a cluster starts without {@code cluster bootstrap}. */
+  public static final Duration FIRST_START_PERIOD = Duration.ofHours(1);
+
   private static final String MANIFEST_FILE_NAME = "cluster.json";
   private static final String TOPOLOGY_FILE_NAME = "topology.json";
   private static final String AIRSPACE_FILE_NAME = "airspace.json";
@@ -60,7 +66,8 @@ public final class ClusterDirectory {
             isSecure,
             hashLayout(layouts.current()),
             ClusterOrigin.EMPTY,
-            null);
+            null,
+            createFirstStartDeadline());
     ClusterDirectory cluster = new ClusterDirectory(path, manifest, layouts);
     try (Stream<Path> entries = Files.list(Files.createDirectories(path))) {
       if (entries.findAny().isPresent()) {
@@ -110,7 +117,8 @@ public final class ClusterDirectory {
   /** Stores the hosts and ports of {@code source}. */
   public ClusterDirectory replaceAddresses(Topology source) throws IOException {
     // A derived session key depends on the addresses, so it is stored before they change.
-    ClusterManifest newManifest = writeManifest(getOrigin(), getLineage().sessionKey());
+    ClusterManifest newManifest =
+        writeManifest(getOrigin(), getLineage().sessionKey(), getFirstStartDeadline());
     ClusterDirectory cluster =
         new ClusterDirectory(path, newManifest, layouts.withAddresses(source));
     cluster.writeConfiguration();
@@ -119,13 +127,23 @@ public final class ClusterDirectory {
 
   /** Records the history of a cluster that has not started yet. */
   public void writeOrigin(ClusterOrigin origin, UUID sessionKey) throws IOException {
-    var _ = writeManifest(origin, sessionKey);
+    var _ = writeManifest(origin, sessionKey, createFirstStartDeadline());
   }
 
-  private ClusterManifest writeManifest(ClusterOrigin origin, UUID sessionKey) throws IOException {
+  private static Instant createFirstStartDeadline() {
+    return Instant.now().plus(FIRST_START_PERIOD).truncatedTo(ChronoUnit.SECONDS);
+  }
+
+  private ClusterManifest writeManifest(
+      ClusterOrigin origin, UUID sessionKey, Instant firstStartDeadline) throws IOException {
     ClusterManifest newManifest =
         new ClusterManifest(
-            getClusterId(), isSecure(), manifest.configurationHash(), origin, sessionKey);
+            getClusterId(),
+            isSecure(),
+            manifest.configurationHash(),
+            origin,
+            sessionKey,
+            firstStartDeadline);
     newManifest.writeFile(path.resolve(MANIFEST_FILE_NAME));
     return newManifest;
   }
@@ -166,6 +184,11 @@ public final class ClusterDirectory {
             node.name(), node.host());
       }
     }
+  }
+
+  /** Returns the time from which empty data directories no longer prove that the cluster is new. */
+  public Instant getFirstStartDeadline() {
+    return manifest.firstStartDeadline();
   }
 
   public ClusterOrigin getOrigin() {

@@ -6,6 +6,7 @@ import com.nightjar.skyway.model.RequestException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -16,18 +17,22 @@ import org.jspecify.annotations.Nullable;
  *
  * @param configurationHash the hash of the settings that verdicts depend on
  * @param sessionKey the key of clients' stored sessions, or null while the layout determines it
+ * @param firstStartDeadline see {@link ClusterDirectory#getFirstStartDeadline}
  */
 record ClusterManifest(
     UUID clusterId,
     boolean isSecure,
     long configurationHash,
     ClusterOrigin origin,
-    @Nullable UUID sessionKey) {
+    @Nullable UUID sessionKey,
+    Instant firstStartDeadline) {
   private static final int FORMAT_VERSION = 4;
   private static final List<String> REQUIRED_FIELDS =
       List.of("format_version", "cluster_id", "secure", "configuration_hash");
   private static final List<String> FIELDS =
-      Stream.concat(REQUIRED_FIELDS.stream(), Stream.of("origin", "session_key")).toList();
+      Stream.concat(
+              REQUIRED_FIELDS.stream(), Stream.of("origin", "session_key", "first_start_deadline"))
+          .toList();
 
   static ClusterManifest readFile(Path file) throws IOException {
     return JsonInput.parseFile(file, ClusterManifest::readManifest);
@@ -41,6 +46,7 @@ record ClusterManifest(
           generator.writeStringField("cluster_id", clusterId.toString());
           generator.writeBooleanField("secure", isSecure);
           generator.writeNumberField("configuration_hash", configurationHash);
+          generator.writeStringField("first_start_deadline", firstStartDeadline.toString());
           generator.writeFieldName("origin");
           origin.writeJson(generator);
           if (sessionKey != null) {
@@ -57,6 +63,7 @@ record ClusterManifest(
     long configurationHash = 0;
     ClusterOrigin origin = ClusterOrigin.EMPTY;
     UUID sessionKey = null;
+    Instant firstStartDeadline = Instant.EPOCH;
     JsonInput.Fields fields = input.startObject(FIELDS);
     while (fields.advanceField()) {
       switch (fields.getName()) {
@@ -66,11 +73,14 @@ record ClusterManifest(
         case "configuration_hash" -> configurationHash = input.readLong(0, Long.MAX_VALUE);
         case "origin" -> origin = ClusterOrigin.readJson(input);
         case "session_key" -> sessionKey = input.readUuid();
+        case "first_start_deadline" ->
+            firstStartDeadline = Instant.EPOCH.plusNanos(input.readTimeNanos());
         default -> throw fields.createUnhandled();
       }
     }
     fields.requireFields(REQUIRED_FIELDS);
-    return new ClusterManifest(clusterId, isSecure, configurationHash, origin, sessionKey);
+    return new ClusterManifest(
+        clusterId, isSecure, configurationHash, origin, sessionKey, firstStartDeadline);
   }
 
   private static void requireKnownVersion(int version) {

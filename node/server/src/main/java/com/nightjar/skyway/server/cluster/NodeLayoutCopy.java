@@ -34,7 +34,7 @@ public record NodeLayoutCopy(ClusterDirectory cluster, String nodeName) {
   }
 
   /** The files of a restored cluster may be copied over these, so the path has the cluster's id. */
-  private Path getDirectory() {
+  public Path getDirectory() {
     return cluster
         .getSecurityFiles()
         .getNodeKey(nodeName)

@@ -78,6 +78,7 @@ final class LayoutManager {
   private final Generations generations;
   private final AtomicBoolean isPollRequested = new AtomicBoolean(true);
   private final NodeLayoutCopy layoutCopy;
+  private final boolean hasStartedBefore;
   private volatile long unknownGenerationNanos = System.nanoTime();
   private volatile ClusterLayouts layouts;
   private boolean hasUnknownGeneration;
@@ -103,6 +104,7 @@ final class LayoutManager {
     this.settings = settings;
     this.failure = failure;
     this.api = api;
+    hasStartedBefore = configs.hasStartedBefore();
     directory = new NodeDirectory(settings.dataDirectory());
     layoutCopy = new NodeLayoutCopy(settings.cluster(), settings.nodeName());
     DataDirectory.requireOwner(
@@ -437,7 +439,8 @@ final class LayoutManager {
   }
 
   private boolean hasFirstGroupRun() {
-    return hasUnknownGeneration
+    return hasStartedBefore
+        || hasUnknownGeneration
         || layouts.hasChanged()
         || findFirstShard().filter(startedShards.listShards()::contains).isPresent();
   }

@@ -18,9 +18,11 @@ import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Derives the configuration of each component from a node's settings. */
@@ -37,6 +39,8 @@ final class NodeConfigs {
   private final NodeSettings settings;
   private final ClusterDirectory cluster;
   private final @Nullable PeerTls peerTls;
+  private final StartMarkers startMarkers;
+  private final boolean hasStartedBefore;
 
   private final List<Runnable> reloadTasks = new CopyOnWriteArrayList<>();
 
@@ -44,6 +48,17 @@ final class NodeConfigs {
     this.settings = settings;
     this.cluster = settings.cluster();
     this.peerTls = loadPeerTls();
+    this.startMarkers = StartMarkers.openMarkers(settings);
+    this.hasStartedBefore = startMarkers.hasMarker();
+    if (hasStartedBefore) {
+      // The protocol thread then waits for these syncs only at the node's first vote.
+      startMarkers.writeMarkers();
+    }
+  }
+
+  /** Returns whether an earlier process of this node has left a start marker. */
+  boolean hasStartedBefore() {
+    return hasStartedBefore;
   }
 
   @Nullable PeerTls getPeerTls() {
@@ -63,9 +78,22 @@ final class NodeConfigs {
   }
 
   RestartRecordFile openRestartFile(Layout layout) throws IOException {
+    RestartRecordFile file =
+        settings.isTemporary()
+            ? RestartRecordFile.createDisabled()
+            : RestartRecordFile.openFile(cluster.getClusterId(), settings.nodeName(), layout.id());
+    file.setVoteListener(startMarkers::writeMarkers);
+    return file;
+  }
+
+  private long getFirstStartDeadlineMicros() {
+    Instant deadline =
+        startMarkers.limitDeadline(
+            cluster.getFirstStartDeadline(),
+            Instant.ofEpochMilli(MachineFiles.readBootTimeMillis()));
     return settings.isTemporary()
-        ? RestartRecordFile.createDisabled()
-        : RestartRecordFile.openFile(cluster.getClusterId(), settings.nodeName(), layout.id());
+        ? Long.MAX_VALUE
+        : TimeUnit.SECONDS.toMicros(deadline.getEpochSecond());
   }
 
   ReplicaConfig createReplicaConfig(Layout layout) {
@@ -77,7 +105,7 @@ final class NodeConfigs {
         new SecureRandom().nextLong(),
         settings.flushMicrosByShardCount().applyAsLong(layout.topology().getShardCount()),
         settings.maxDecidingThreadCount(),
-        new RecoveryConfig(getOrigin(layout).position()),
+        new RecoveryConfig(getOrigin(layout).position(), getFirstStartDeadlineMicros()),
         computeIndexLimit(
             Runtime.getRuntime().maxMemory(),
             ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()),

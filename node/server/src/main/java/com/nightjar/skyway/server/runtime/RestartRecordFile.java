@@ -10,18 +10,12 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFileAttributes;
-import java.nio.file.attribute.PosixFilePermission;
-import java.nio.file.attribute.PosixFilePermissions;
-import java.util.List;
-import java.util.Map;
-import java.util.Set;
+import java.time.Duration;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -30,19 +24,20 @@ import org.slf4j.LoggerFactory;
  * record is always safe: the replica then recovers as after a reboot.
  */
 final class RestartRecordFile implements Closeable {
-  /** Bounds the records that deleted clusters leave behind, at one page each. */
-  static final int MAX_FILE_COUNT = 1024;
 
   private static final long MAX_BOOT_TIME_ERROR_MILLIS = 2_000;
-  private static final Set<PosixFilePermission> OWNER_PERMISSIONS =
-      PosixFilePermissions.fromString("rwx------");
+  private static final Duration DELETION_CHECK_INTERVAL = Duration.ofMillis(100);
 
-  private final @Nullable FileChannel channel;
+  private final @Nullable Path path;
   private final LongSupplier bootTimeMillis;
   private final ByteBuffer buffer = ByteBuffer.allocateDirect(4 * Long.BYTES + Integer.BYTES);
 
-  private RestartRecordFile(@Nullable FileChannel channel, LongSupplier bootTimeMillis) {
-    this.channel = channel;
+  private @Nullable FileChannel channel;
+  private long deletionCheckNanos = System.nanoTime();
+  private Runnable voteListener = () -> {};
+
+  private RestartRecordFile(@Nullable Path path, LongSupplier bootTimeMillis) {
+    this.path = path;
     this.bootTimeMillis = bootTimeMillis;
   }
 
@@ -55,42 +50,46 @@ final class RestartRecordFile implements Closeable {
   static RestartRecordFile openFile(UUID clusterId, String nodeName, UUID generationId)
       throws IOException {
     return openFile(
-        Path.of("/dev/shm", "skyway-" + readUserId()),
+        MachineFiles.getMemoryDirectory(),
         clusterId + "-" + URLEncoder.encode(nodeName, StandardCharsets.UTF_8) + "-" + generationId,
-        () -> System.currentTimeMillis() - System.nanoTime() / 1_000_000);
+        MachineFiles::readBootTimeMillis);
+  }
+
+  static RestartRecordFile openFile(Path directory, String name, LongSupplier bootTimeMillis)
+      throws IOException {
+    Path path = directory.resolve(name);
+    RestartRecordFile file = new RestartRecordFile(path, bootTimeMillis);
+    file.openChannel(path);
+    return file;
+  }
+
+  /** Sets what runs before each record of a voter is stored, and so before its first vote. */
+  void setVoteListener(Runnable listener) {
+    voteListener = listener;
   }
 
   /** Opens and locks the record. If that fails, it logs why and keeps no record. */
-  static RestartRecordFile openFile(Path directory, String name, LongSupplier bootTimeMillis)
-      throws IOException {
-    FileChannel channel = null;
+  private void openChannel(Path file) throws IOException {
+    Path directory = Objects.requireNonNull(file.getParent());
     try {
-      createPrivateDirectory(directory);
+      MachineFiles.createMemoryDirectory(directory);
       channel =
           FileChannel.open(
-              directory.resolve(name),
-              StandardOpenOption.CREATE,
-              StandardOpenOption.READ,
-              StandardOpenOption.WRITE);
+              file, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
       if (channel.tryLock() == null) {
-        throw new IOException("another process has locked " + name);
+        throw new IOException("another process has locked " + file);
       }
-      RestartRecordFile file = new RestartRecordFile(channel, bootTimeMillis);
       // This allocates the page, so a full tmpfs cannot fail a later write.
-      file.writeRecord(file.readRecord());
-      deleteOldestFiles(directory);
-      return file;
+      writeToChannel(readRecord());
+      MachineFiles.deleteOldestFiles(directory);
     } catch (IOException | UncheckedIOException | OverlappingFileLockException error) {
-      if (channel != null) {
-        channel.close();
-      }
+      close();
       LoggerFactory.getLogger(RestartRecordFile.class)
           .atWarn()
           .addKeyValue("reason", error.toString())
           .log(
               "cannot keep a restart record in {}; each start recovers as after a reboot",
               directory);
-      return createDisabled();
     }
   }
 
@@ -108,58 +107,41 @@ final class RestartRecordFile implements Closeable {
         : RestartRecord.NONE;
   }
 
-  /** Replaces the record with one write within one page, which the end of a process cannot tear. */
+  /** Replaces the record, and recreates a file that was deleted, as by systemd's RemoveIPC. */
   void writeRecord(RestartRecord record) {
+    if (!record.equals(RestartRecord.NONE)) {
+      voteListener.run();
+    }
+    try {
+      if (System.nanoTime() - deletionCheckNanos >= DELETION_CHECK_INTERVAL.toNanos()) {
+        deletionCheckNanos = System.nanoTime();
+        if (path != null && channel != null && Files.notExists(path)) {
+          close();
+          openChannel(path);
+        }
+      }
+      writeToChannel(record);
+    } catch (IOException error) {
+      throw new UncheckedIOException("cannot write the restart record", error);
+    }
+  }
+
+  /** Uses one write within one page, which the end of a process cannot tear. */
+  private void writeToChannel(RestartRecord record) throws IOException {
     if (channel == null) {
       return;
     }
     buffer.clear().putLong(bootTimeMillis.getAsLong()).putLong(record.incarnation());
     buffer.putLong(record.syncedIncarnation()).putLong(record.syncedSequence());
     buffer.putInt(record.absentMask());
-    try {
-      channel.write(buffer.flip(), 0);
-    } catch (IOException error) {
-      throw new UncheckedIOException("cannot write the restart record", error);
-    }
+    channel.write(buffer.flip(), 0);
   }
 
   @Override
   public void close() throws IOException {
     if (channel != null) {
       channel.close();
-    }
-  }
-
-  private static Object readUserId() throws IOException {
-    return Files.getAttribute(Path.of("/proc/self"), "unix:uid");
-  }
-
-  /** Every local user can create files in /dev/shm, and could otherwise forge a record. */
-  private static void createPrivateDirectory(Path directory) throws IOException {
-    Files.createDirectories(directory, PosixFilePermissions.asFileAttribute(OWNER_PERMISSIONS));
-    PosixFileAttributes attributes =
-        Files.readAttributes(directory, PosixFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
-    if (!attributes.permissions().equals(OWNER_PERMISSIONS)
-        || !attributes.owner().equals(Files.getOwner(Path.of("/proc/self")))
-        || !Files.getFileStore(directory).type().equals("tmpfs")) {
-      throw new IOException(
-          "expected a directory of user " + readUserId() + " with mode 700 on a tmpfs");
-    }
-  }
-
-  private static void deleteOldestFiles(Path directory) throws IOException {
-    List<Path> oldestFiles;
-    try (Stream<Path> files = Files.list(directory)) {
-      oldestFiles =
-          files
-              .map(file -> Map.entry(file, file.toFile().lastModified()))
-              .sorted(Map.Entry.<Path, Long>comparingByValue().reversed())
-              .skip(MAX_FILE_COUNT)
-              .map(Map.Entry::getKey)
-              .toList();
-    }
-    for (Path file : oldestFiles) {
-      Files.deleteIfExists(file);
+      channel = null;
     }
   }
 }

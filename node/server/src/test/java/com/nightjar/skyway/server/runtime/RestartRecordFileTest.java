@@ -12,6 +12,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 final class RestartRecordFileTest {
   private static final RestartRecord RECORD = new RestartRecord(3, 2, 1, 7);
@@ -66,8 +67,20 @@ final class RestartRecordFileTest {
   }
 
   @Test
+  @Timeout(10)
+  void recreatesDeletedDirectory() throws IOException {
+    try (RestartRecordFile file = openFile()) {
+      Directories.deleteTree(directory);
+      while (Files.notExists(directory) && !Thread.currentThread().isInterrupted()) {
+        file.writeRecord(RECORD);
+      }
+    }
+    assertThat(readRecord()).isEqualTo(RECORD);
+  }
+
+  @Test
   void deletesOldestRecordsBeyondLimit() throws IOException {
-    for (int index = 0; index < RestartRecordFile.MAX_FILE_COUNT; index++) {
+    for (int index = 0; index < MachineFiles.MAX_FILE_COUNT; index++) {
       Files.setLastModifiedTime(
           Files.createFile(directory.resolve("other-" + index)), FileTime.fromMillis(index));
     }

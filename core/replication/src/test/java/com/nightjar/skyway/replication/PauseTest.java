@@ -59,8 +59,8 @@ class PauseTest {
     group.getMember(1).crashProcess();
     group.getMember(0).pauseProcess(100 * PAUSE_MICROS);
     SimulatedMember moved = moveMember(group, group.getMember(0));
-group.runFor(SECOND_MICROS);
-attestMembers(List.of(moved), OperatorStatement.CurrentDisk::new);
+    group.runFor(SECOND_MICROS);
+    attestMembers(List.of(moved), OperatorStatement.CurrentDisk::new);
     group.runFor(8 * SECOND_MICROS);
     assertThat(moved.isVoting()).isFalse();
     group.verifyConvergence();

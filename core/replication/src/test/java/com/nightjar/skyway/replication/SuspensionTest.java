@@ -66,11 +66,16 @@ class SuspensionTest {
   void suspendsNobodyAfterAllMembersPause() {
     SimulatedGroup group = SimulatedGroup.startGroup(5);
     // A resumption takes the next incarnation, and a suspension would lead to a new counter.
-    List<Long> expectedIncarnations = group.members.stream().map(member -> member.replicator.getStatus().recovery().incarnation() + 1).toList();
+    List<Long> expectedIncarnations =
+        group.members.stream()
+            .map(member -> member.replicator.getStatus().recovery().incarnation() + 1)
+            .toList();
     group.members.forEach(member -> member.pauseProcess((35 + member.index) * SECOND_MICROS));
     group.runFor(41 * SECOND_MICROS);
     group.verifyConvergence();
-    assertThat(group.members).map(member -> member.replicator.getStatus().recovery().incarnation()).isEqualTo(expectedIncarnations);
+    assertThat(group.members)
+        .map(member -> member.replicator.getStatus().recovery().incarnation())
+        .isEqualTo(expectedIncarnations);
   }
 
   @Test

@@ -1,7 +1,7 @@
 # A shift leaves a flight without its airspace
 
 Reports: apps 1, apps 2, later flights 1, later flights 3, later flights 5, later flights 7, later flights 8, later flights 10, later amend 1, later amend 2, later amend 4, later amend 5
-Status: partly fixed
+Status: fixed
 
 An independent tester (a model) of the commands delayed a drone in the air twice, after which it held nothing for two minutes. And `amend --shift-s` moved
 one part of a split flight, which left a gap between the parts.
@@ -48,7 +48,7 @@ And the total of an unsplit flight made it unreadable for the commands of 0.2.0,
 Costs: a new optional field in format 3 and the API. Every shift lists its reference, and reads each part that has not ended from a majority. With all nodes of another shard paused,
 the shift of an unsplit flight took 2 to 6 s instead of 1. A placeholder can exclude the shift of its own flight if that needs the triple twice.
 
-**Open.** `--release-after` frees only the named part of a flight without `flight_parts`. Another flight with the reference can have exactly the bytes of its next part, and a cancellation is
+**Open in 0.3.0.** `--release-after` frees only the named part of a flight without `flight_parts`. Another flight with the reference can have exactly the bytes of its next part, and a cancellation is
 permanent. Both choices are wrong for one of the two, so we keep the airspace. A shift moves such a flight too; the clearance also counts it as a part.
 By the code, a second concurrent plan can still exclude an undo, which the command reports; the next shift aligns the parts.
 
@@ -62,3 +62,5 @@ The exception is a part that has ended and missed a recorded shift.
 `AmendmentModelTest` now has a client that records no totals: it resizes parts, and shifts some or all. Before the fix 8 of its 12 seeds failed, as did three new cases of `AmendmentClusterTest`.
 One seed had a second cause: an amendment that returned to a part's first window counted as a new link, from which `PartReader` took a wrong offset.
 Cost: a shift of a split flight reads the earlier plans of each started part once more.
+
+**Fix in 0.4.0.** A flight is one plan, so a shift or a release changes all of it or nothing. `skyway merge-parts` joins the parts that earlier releases saved. Tests: `AmendmentModelTest`, `MergePartsTest`. See [the amend call](amend-call.md).

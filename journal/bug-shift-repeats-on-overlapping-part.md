@@ -1,7 +1,7 @@
 # `amend --shift-s` misplaces a part that overlaps another by the length of the shift
 
 Reports: retest flights 1
-Status: partly fixed
+Status: fixed
 
 An independent tester (a model) of the last fixes found this regression of 3f9a2b52. An amendment makes two parts overlap by 300 s, a client without totals shifts some or all parts by 300 s,
 and the command completes or repeats that. It left a gap or moved parts twice, with exit code 0.
@@ -16,7 +16,7 @@ Measuring the gap from the named plan, as the tester suggested, misses an overla
 
 **Test.** `ShiftHistoryClusterTest.overlapOfShiftLengthIsKept` (five cases) and `completionThatWouldLeaveGapIsRefused` failed before.
 
-**Open.** One part's end is moved, and another client then moves the next part by the same time, so that they adjoin again. That is either the first step of the requested shift or a separate change,
+**Open in 0.3.0.** One part's end is moved, and another client then moves the next part by the same time, so that they adjoin again. That is either the first step of the requested shift or a separate change,
 and the plans are the same. The command takes it for a separate change, as `AmendmentModelTest` requires, and moves both parts. They stay contiguous.
 Script: `lab/known-bugs/clients/shift_repeats_on_adjoining_part.py`.
 The tester's random histories still show such misplacements, each after a part was resized by exactly the length of a shift that another client then began.
@@ -28,3 +28,5 @@ The [better comparison of histories](bug-shift-misreads-history.md) did not fix 
 **Moves by `--route`.** A tester (a model) of [that fix](bug-shift-skips-moved-part.md) showed its other side: if `--route` was meant to continue a shift, the command now moves that part again
 (`shift_repeats_after_route_continued_it.py`). The plans are the same for both intentions. The fix stays, because `--shift-s` promises to move all parts.
 A part that `--route` moved after its start is still skipped (`shift_skips_part_moved_after_start.py`); no fix was tried.
+
+**Fix in 0.4.0.** A shift applies to one named version and infers nothing from earlier ones. Test: `AmendmentModelTest.concurrentRequestsEqualModelThatAppliesEachAdmittedOneOnce`. See [the amend call](amend-call.md).

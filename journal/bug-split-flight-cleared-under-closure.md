@@ -1,7 +1,7 @@
 # A split flight is cleared although another part is frozen or withdrawn
 
 Reports: record 4, flights 10, flights 11, followup 1 to 5, apps 4, later record 4, later flights 1, later flights 2, later flights 5, later flights 9, later amend 3, later amend 9
-Status: partly fixed
+Status: fixed
 
 An independent tester (a model) of recorded histories froze and then withdrew the second half of a survey. The clearance of its first part
 stayed `true`, because the node read one plan, and parts had no link.
@@ -35,6 +35,8 @@ The tester's script failed before and passed afterwards; `SplitClearanceClusterT
 The cost, unmeasured, is one listing for each clearance. A separate flight that continues a withdrawn full plan with its reference is denied too.
 An independent tester (a model) found that an excluded plan also denied the next flight, so only an admitted one counts (`excludedFullPlanIsNoPartOfNextFlight`).
 
-**Open.** Of a reference with 256 or more plans there, only those filed within 60 s of the flight are searched. Otherwise every clearance of an operator with a constant reference would read
+**Open in 0.3.0.** Of a reference with 256 or more plans there, only those filed within 60 s of the flight are searched. Otherwise every clearance of an operator with a constant reference would read
 30 days of its plans. The history of the area is no cheaper: its index has a zone's whole day. By the code, a flight that consists exactly of the leading parts of an incomplete one is denied, because
 submitting it saves nothing.
+
+**Fix in 0.4.0.** A flight is one plan, so a clearance looks up no reference. `skyway merge-parts` joins the parts that earlier releases saved. Tests: `TakeOffTest`, `MergePartsTest`. See [the amend call](amend-call.md).

@@ -145,6 +145,9 @@ public final class ImportCommand implements Callable<Integer> {
       description = "Marks flights as emergencies, which needs scope emergency to submit.")
   private boolean isEmergency;
 
+ @Option(names = "--starts-in-air", description = "Omit the take-off, for a diversion with 'skyway amend --route'.")
+ private boolean startsInAir;
+
   @Option(
       names = "--units",
       paramLabel = "N",
@@ -199,7 +202,7 @@ public final class ImportCommand implements Callable<Integer> {
                 new Margins(horizontalMarginMeters, verticalMarginMeters, timeMarginSeconds),
                 ignoredAttributes,
                 groundVariationMeters,
-                new MissionOptions(takeOffPoint, finishAction, airframe)),
+                new MissionOptions(takeOffPoint, finishAction, airframe), startsInAir),
             Instant.now());
     List<Plan> plans;
     try (InputStream input = InputFiles.openFile(file)) {
@@ -210,13 +213,8 @@ public final class ImportCommand implements Callable<Integer> {
     // The grid makes a cluster with other settings refuse the plans.
     PlanWriter writer = new PlanWriter(TimeFormat.RFC_3339, AirspaceGrid.of(airspace.getConfig()));
     PrintWriter standardOutput = command.commandLine().getOut();
-    List<Plan> linkedPlans =
-        SplitFlight.groupParts(plans.stream().map(this::applyFlightOptions).toList(), airspace)
-            .stream()
-            .flatMap(parts -> FlightParts.linkParts(parts, airspace).stream())
-            .toList();
-    for (Plan plan : linkedPlans) {
-      ObjectNode json = (ObjectNode) AnswerJson.MAPPER.readTree(writer.formatPlan(plan));
+    for (Plan plan : plans) {
+      ObjectNode json = (ObjectNode) AnswerJson.MAPPER.readTree(writer.formatPlan(applyFlightOptions(plan)));
       // A shell reports only the last exit code of a pipeline, so the plans carry this one.
       if (importer.countZoneErrors() > 0) {
         json.put(PlanReader.IMPORT_ERRORS_FIELD, importer.countZoneErrors());

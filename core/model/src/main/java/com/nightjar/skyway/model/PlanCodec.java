@@ -23,18 +23,6 @@ import org.jspecify.annotations.Nullable;
 public final class PlanCodec {
   private static final int HASHED_VERSION = 1;
 
-  // The flags of a plan.
-  private static final int IS_EMERGENCY = 1;
-  private static final int HAS_EXIT = 1 << 1;
-  private static final int HAS_CONTINGENCY = 1 << 2;
-  private static final int REJECTS_STARTED_TARGETS = 1 << 3;
-  private static final int HAS_CHANGE = 1 << 4;
-  private static final int HAS_ANNOTATIONS = 1 << 5;
-  private static final int HAS_EXEMPT_TARGETS = 1 << 6;
-  private static final int HAS_RETRY_COUNT = 1 << 7;
-  private static final int HAS_CURRENT_POSITION = 1 << 8;
-  private static final int HAS_AMENDMENT = 1 << 9;
-
   // The type of a constraint, and the flags above it.
   private static final int CAPACITY_CAP = 0;
   private static final int NOISE_CAP = 1;
@@ -176,14 +164,14 @@ public final class PlanCodec {
     BinaryReader reader = skipToNoise(content);
     int noiseOffset = reader.getOffset();
     reader.readVarint();
-    int flags = readFlags(reader);
-    if ((flags & HAS_ANNOTATIONS) != 0) {
+    int flags = PlanOptionCodec.readFlags(reader);
+    if ((flags & PlanOptionCodec.HAS_ANNOTATIONS) != 0) {
       reader.skipBytes();
     }
     byte[] noiseAndFlags =
         new BinaryWriter(16)
             .writeSignedVarint(noiseDb)
-            .writeVarint(flags & ~HAS_ANNOTATIONS)
+            .writeVarint(flags & ~PlanOptionCodec.HAS_ANNOTATIONS)
             .toByteArray();
     byte[] input = replaceRange(content, noiseOffset, reader.getOffset(), noiseAndFlags);
     input[0] = HASHED_VERSION;
@@ -219,7 +207,7 @@ public final class PlanCodec {
     codec.writeConstraints(constraints, true, writer);
     byte[] content = writer.toByteArray();
     content[0] = (byte) plan.options().ruleVersion().getNumber();
-    if (omitsNoiseFromId || !constraints.isEmpty() || hasAnnotations(plan)) {
+    if (omitsNoiseFromId || !constraints.isEmpty() || PlanOptionCodec.hasAnnotations(plan)) {
       int hashedNoiseDb = omitsNoiseFromId ? Noise.UNSTATED : plan.noiseDb();
       codec.writeLeadingFields(
           plan.withAnnotations(PlanAnnotations.NONE),
@@ -290,13 +278,13 @@ public final class PlanCodec {
   /** Decodes only {@link Plan#options}. */
   public static Plan.Options decodeOptions(byte[] content) {
     BinaryReader reader = skipToFlags(content);
-    return readOptions(content, readFlags(reader), reader);
+    return PlanOptionCodec.readOptions(content, PlanOptionCodec.readFlags(reader), reader);
   }
 
   /** Decodes only {@link Plan.Options#annotations}. */
   public static PlanAnnotations decodeAnnotations(byte[] content) {
     BinaryReader reader = skipToFlags(content);
-    return readAnnotations(readFlags(reader), reader);
+    return PlanOptionCodec.readAnnotations(PlanOptionCodec.readFlags(reader), reader);
   }
 
   /** Returns {@code plan} with {@code annotations}, which are not empty, without decoding it. */
@@ -304,11 +292,11 @@ public final class PlanCodec {
     byte[] content = plan.content();
     BinaryReader reader = skipToFlags(content);
     int flagsOffset = reader.getOffset();
-    int flags = readFlags(reader);
-    PlanAnnotations _ = readAnnotations(flags, reader);
+    int flags = PlanOptionCodec.readFlags(reader);
+    PlanAnnotations _ = PlanOptionCodec.readAnnotations(flags, reader);
     byte[] replacement =
         new BinaryWriter(64)
-            .writeVarint(flags | HAS_ANNOTATIONS)
+            .writeVarint(flags | PlanOptionCodec.HAS_ANNOTATIONS)
             .writeBytes(annotations.encodeAnnotations())
             .toByteArray();
     return new EncodedPlan(
@@ -331,7 +319,7 @@ public final class PlanCodec {
   /** Returns whether the plan has a reservation, without decoding any. */
   static boolean hasReservations(byte[] content) {
     BinaryReader reader = skipToFlags(content);
-    Plan.Options _ = readOptions(content, readFlags(reader), reader);
+    Plan.Options _ = PlanOptionCodec.readOptions(content, PlanOptionCodec.readFlags(reader), reader);
     reader.readVarint();
     reader.readVarint();
     return reader.readCount() > 0;
@@ -348,8 +336,8 @@ public final class PlanCodec {
     Header header = readHeader(reader);
     int units = reader.readInt();
     int noiseDb = (int) reader.readSignedVarint();
-    int flags = readFlags(reader);
-    Plan.Options options = readOptions(content, flags, reader);
+    int flags = PlanOptionCodec.readFlags(reader);
+    Plan.Options options = PlanOptionCodec.readOptions(content, flags, reader);
     PlanCodec codec =
         new PlanCodec(
             header.latestEndSeconds(), reader.readInt(Cells.MAX_RESOLUTION), reader.readVarint());
@@ -358,7 +346,7 @@ public final class PlanCodec {
         header.reference(),
         units,
         noiseDb,
-        (flags & IS_EMERGENCY) != 0,
+        (flags & PlanOptionCodec.IS_EMERGENCY) != 0,
         reader.readList(codec::readReservation),
         reader.readList(codec::readConstraint),
         header.replaces(),
@@ -373,8 +361,8 @@ public final class PlanCodec {
     reader.skipBytes();
     int units = reader.readInt();
     int noiseDb = (int) reader.readSignedVarint();
-    int flags = readFlags(reader);
-    Plan.Options options = readOptions(content, flags, reader);
+    int flags = PlanOptionCodec.readFlags(reader);
+    Plan.Options options = PlanOptionCodec.readOptions(content, flags, reader);
     PlanCodec codec =
         new PlanCodec(
             preamble.latestEndSeconds(), reader.readInt(Cells.MAX_RESOLUTION), reader.readVarint());
@@ -386,7 +374,7 @@ public final class PlanCodec {
       constraints.add(codec.readConstraint(reader));
     }
     return new Effects(
-        units, noiseDb, (flags & IS_EMERGENCY) != 0, constraints, preamble.replaces(), options);
+        units, noiseDb, (flags & PlanOptionCodec.IS_EMERGENCY) != 0, constraints, preamble.replaces(), options);
   }
 
   private static Constraint resolveConstraint(Constraint constraint, Airspace airspace) {
@@ -418,87 +406,11 @@ public final class PlanCodec {
         .writeList(replaces, PlanId::writeTo);
     writer.writeString(plan.operator()).writeString(plan.reference());
     writer.writeVarint(plan.units()).writeSignedVarint(noiseDb);
-    writeOptions(plan, writer);
+    PlanOptionCodec.writeOptions(plan, writer);
     writer.writeVarint(resolution).writeVarint(basePath).writeVarint(reservations.size());
     for (Reservation reservation : reservations) {
       writeReservation(reservation, writer);
     }
-  }
-
-  private static boolean hasAnnotations(Plan plan) {
-    return !plan.options().annotations().equals(PlanAnnotations.NONE);
-  }
-
-  private static void writeOptions(Plan plan, BinaryWriter writer) {
-    FreezeExit exit = plan.options().exit();
-    PlanId flight = plan.options().contingencyFor();
-    ConfigurationChange change = plan.options().change();
-    List<PlanId> exemptTargets = plan.options().exemptTargets();
-    int retryCount = plan.options().retryCount();
-    FreezeExit.Position current = exit == null ? null : exit.current();
-    Amendment amendment = plan.options().amendment();
-    writer.writeVarint(
-        (plan.isEmergency() ? IS_EMERGENCY : 0)
-            | (exit == null ? 0 : HAS_EXIT)
-            | (flight == null ? 0 : HAS_CONTINGENCY)
-            | (plan.options().rejectsStartedTargets() ? REJECTS_STARTED_TARGETS : 0)
-            | (change == null ? 0 : HAS_CHANGE)
-            | (hasAnnotations(plan) ? HAS_ANNOTATIONS : 0)
-            | (exemptTargets.isEmpty() ? 0 : HAS_EXEMPT_TARGETS)
-            | (retryCount == 0 ? 0 : HAS_RETRY_COUNT)
-            | (current == null ? 0 : HAS_CURRENT_POSITION)
-            | (amendment == null ? 0 : HAS_AMENDMENT));
-    if (hasAnnotations(plan)) {
-      writer.writeBytes(plan.options().annotations().encodeAnnotations());
-    }
-    if (exit != null) {
-      exit.writeTo(writer);
-    }
-    if (flight != null) {
-      flight.writeTo(writer);
-    }
-    if (change != null) {
-      change.writeTo(writer);
-    }
-    if (!exemptTargets.isEmpty()) {
-      writer.writeList(sortDistinct(exemptTargets, Comparator.naturalOrder()), PlanId::writeTo);
-    }
-    if (retryCount != 0) {
-      writer.writeVarint(retryCount);
-    }
-    if (amendment != null) {
-      amendment.writeTo(writer);
-    }
-  }
-
-  private static int readFlags(BinaryReader reader) {
-    return reader.readInt(2 * HAS_AMENDMENT - 1);
-  }
-
-  private static Plan.Options readOptions(byte[] content, int flags, BinaryReader reader) {
-    RuleVersion version = RuleVersion.ofNumber(content[0]);
-    if (version == RuleVersion.CURRENT && flags <= IS_EMERGENCY) {
-      return Plan.Options.DEFAULT;
-    }
-    PlanAnnotations annotations = readAnnotations(flags, reader);
-    return new Plan.Options(
-        version,
-        (flags & HAS_EXIT) == 0
-            ? null
-            : FreezeExit.readFrom(reader, (flags & HAS_CURRENT_POSITION) != 0),
-        (flags & HAS_CONTINGENCY) == 0 ? null : PlanId.readFrom(reader),
-        (flags & REJECTS_STARTED_TARGETS) != 0,
-        (flags & HAS_CHANGE) == 0 ? null : ConfigurationChange.readFrom(reader),
-        (flags & HAS_EXEMPT_TARGETS) == 0 ? List.of() : reader.readList(PlanId::readFrom),
-        (flags & HAS_RETRY_COUNT) == 0 ? 0 : reader.readInt(),
-        (flags & HAS_AMENDMENT) == 0 ? null : Amendment.readFrom(reader),
-        annotations);
-  }
-
-  private static PlanAnnotations readAnnotations(int flags, BinaryReader reader) {
-    return (flags & HAS_ANNOTATIONS) == 0
-        ? PlanAnnotations.NONE
-        : PlanAnnotations.decodeAnnotations(reader.readBytes());
   }
 
   private static long readLatestEndSeconds(BinaryReader reader) {

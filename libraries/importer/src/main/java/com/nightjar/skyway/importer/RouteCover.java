@@ -48,7 +48,7 @@ final class RouteCover {
   }
 
   /** Call this once for each instance. */
-  void coverRoute(Feature.Route route, ReservationSet reservations) {
+  void coverRoute(Feature.Route route, boolean startsInAir, ReservationSet reservations) {
     if (route.waypoints().size() < 2) {
       throw RequestException.createInvalid(
           "the route has %d points, expected at least 2", route.waypoints().size());
@@ -70,7 +70,7 @@ final class RouteCover {
           waypoint.leg().type() == Waypoint.LegType.RETURN
               ? layers.getCeilingMeters()
               : layers.convertWaypointHeight(waypoint.height());
-      double legSeconds = addLeg(previous, heightMeters, waypoint, nextMeters);
+      double legSeconds = addLeg(previous, index == 0 && startsInAir ? nextMeters : heightMeters, waypoint, nextMeters);
       if (index < route.timing().flownWaypointCount()) {
         minimumSeconds += legSeconds;
       }

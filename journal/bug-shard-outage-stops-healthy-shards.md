@@ -36,7 +36,6 @@ While one shard has no majority, a plan that crosses into it can block cells of 
   configuration and every full listing, and becomes void when the shard returns. It needs a configuration with a log of its own.
 - A handover is admitted only if every shard has its part, which only the failed shard knows. The healthy ones therefore cannot tell which generation decides the later positions,
   as in any atomic commit. Once it is admitted, the successor waits for that shard's last second, because it copies one listing of all partitions.
-- A full part without links can be continued in any zone, and nothing records where. Its clearance still needs every shard.
 - Digests are compared only below the first deferred attempt. See [deferred attempts](deferred-attempts.md#limits).
 
 **Test.** `HealthyShardTest`, `LimitScheduleTest.refusesCrossingPlans*` and `WithdrawalOutageTest` failed before.
@@ -50,3 +49,5 @@ A part with `extended_parts` needs their shards too, also for its cancellation. 
 An independent tester (a model) of split flights found that a part also gets `extended_parts` if an earlier part is unsaved or unreadable. Its dry run then got 503; dry runs now omit the annotation.
 Its cancellation still needs that shard if the parts arrived in reverse order. That stays: the earlier part may yet be saved with another list, and without the annotation its clearance would miss this route.
 `clients/reordered_part_needs_other_shard.py` has both cases.
+
+Since 0.4.0 [a flight is one plan](amend-call.md), which ends the cases of split flights. Test: `AmendmentModelTest.flightInHealthyShardIsAmendedClearedAndCancelledWhileItsFirstShardIsDown`.

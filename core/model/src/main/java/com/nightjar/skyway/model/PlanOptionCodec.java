@@ -53,7 +53,7 @@ private PlanOptionCodec() {}
       change.writeTo(writer);
     }
     if (!exemptTargets.isEmpty()) {
-      writer.writeList(sortDistinct(exemptTargets, Comparator.naturalOrder()), PlanId::writeTo);
+      writer.writeList(exemptTargets.stream().sorted().distinct().toList(), PlanId::writeTo);
     }
     if (retryCount != 0) {
       writer.writeVarint(retryCount);

@@ -16,7 +16,6 @@ import com.nightjar.skyway.importer.Margins;
 import com.nightjar.skyway.importer.MissionOptions;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.AirspaceConfig;
-import com.nightjar.skyway.model.FlightParts;
 import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanValidator;
@@ -145,8 +144,10 @@ public final class ImportCommand implements Callable<Integer> {
       description = "Marks flights as emergencies, which needs scope emergency to submit.")
   private boolean isEmergency;
 
- @Option(names = "--starts-in-air", description = "Omit the take-off, for a diversion with 'skyway amend --route'.")
- private boolean startsInAir;
+  @Option(
+      names = "--starts-in-air",
+      description = "Omit the take-off, for a diversion with 'skyway amend --route'.")
+  private boolean startsInAir;
 
   @Option(
       names = "--units",
@@ -202,7 +203,8 @@ public final class ImportCommand implements Callable<Integer> {
                 new Margins(horizontalMarginMeters, verticalMarginMeters, timeMarginSeconds),
                 ignoredAttributes,
                 groundVariationMeters,
-                new MissionOptions(takeOffPoint, finishAction, airframe), startsInAir),
+                new MissionOptions(takeOffPoint, finishAction, airframe),
+                startsInAir),
             Instant.now());
     List<Plan> plans;
     try (InputStream input = InputFiles.openFile(file)) {
@@ -214,7 +216,8 @@ public final class ImportCommand implements Callable<Integer> {
     PlanWriter writer = new PlanWriter(TimeFormat.RFC_3339, AirspaceGrid.of(airspace.getConfig()));
     PrintWriter standardOutput = command.commandLine().getOut();
     for (Plan plan : plans) {
-      ObjectNode json = (ObjectNode) AnswerJson.MAPPER.readTree(writer.formatPlan(applyFlightOptions(plan)));
+      ObjectNode json =
+          (ObjectNode) AnswerJson.MAPPER.readTree(writer.formatPlan(applyFlightOptions(plan)));
       // A shell reports only the last exit code of a pipeline, so the plans carry this one.
       if (importer.countZoneErrors() > 0) {
         json.put(PlanReader.IMPORT_ERRORS_FIELD, importer.countZoneErrors());

@@ -1,7 +1,5 @@
 package com.nightjar.skyway.cli.user;
 
-import java.util.stream.IntStream;
-import com.nightjar.skyway.model.Cells;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,6 +13,7 @@ import com.nightjar.skyway.model.AmendRequest;
 import com.nightjar.skyway.model.Amendment;
 import com.nightjar.skyway.model.Amendments;
 import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
@@ -31,6 +30,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -107,15 +107,24 @@ class AmendmentClusterTest extends AbstractFlightClusterTest {
   }
 
   @Test
- void flightAtLimitOfTriplesShiftsByAnyDuration() { assertShiftsAtLimit(CellSet.of(createDisk(42, 60).stream().limit(10_000).toArray()), 100, "triples"); }
+  void flightAtLimitOfTriplesShiftsByAnyDuration() {
+    assertShiftsAtLimit(
+        CellSet.of(createDisk(42, 60).stream().limit(10_000).toArray()), 100, "triples");
+  }
 
- /** It has 625 tiles in 16 periods. */
- @Test
- void flightAtLimitOfIndexEntriesShiftsByAnyDuration() {
- assertShiftsAtLimit(CellSet.of(IntStream.range(0, 625).mapToLong(index -> Cells.H3.latLngToCell(47, -110 + 0.05 * index, 9)).toArray()), 256, "10001 index entries");
- }
+  /** It has 625 tiles in 16 periods. */
+  @Test
+  void flightAtLimitOfIndexEntriesShiftsByAnyDuration() {
+    assertShiftsAtLimit(
+        CellSet.of(
+            IntStream.range(0, 625)
+                .mapToLong(index -> Cells.H3.latLngToCell(47, -110 + 0.05 * index, 9))
+                .toArray()),
+        256,
+        "10001 index entries");
+  }
 
- private void assertShiftsAtLimit(CellSet cells, long slotCount, String expectedLimit) {
+  private void assertShiftsAtLimit(CellSet cells, long slotCount, String expectedLimit) {
     Plan survey = createSurvey(42, 1800);
     SkywayClient client = clients.getClient(survey.operator());
     long startSeconds = survey.findFlightWindow().getStartSeconds();
@@ -136,32 +145,60 @@ class AmendmentClusterTest extends AbstractFlightClusterTest {
     PlanId lastId = id;
     assertThatThrownBy(() ->
             client.amendPlan(
-                lastId, AmendRequest.ofDiversion(client.readServiceTime(), List.of(area, excess)))).hasMessageContaining(expectedLimit)
+                lastId, AmendRequest.ofDiversion(client.readServiceTime(), List.of(area, excess))))
+        .hasMessageContaining(expectedLimit)
         .isInstanceOfSatisfying(
             RequestException.class,
             error -> assertThat(error.getCode()).isEqualTo(ErrorCode.LIMIT_EXCEEDED));
   }
 
   @Test
- void diversionByCoordinatesStartsAboveFreezeOfGroundLayer() throws IOException {
-  Plan survey = createSurvey(46, -300);
-  SkywayClient client = clients.getClient(survey.operator());
-  Reservation hover = new Reservation(createDisk(46, 2), 0b1110, survey.findFlightWindow());
-  PlanId id = client.submitPlan(survey.withEffects(List.of(hover), List.of(), List.of())).id();
-  client.submitPlan(survey.withReference("freeze").withEffects(List.of(), List.of(new Constraint.Freeze(Constraint.Terms.of(hover.window()), hover.cells(), 1)), List.of()));
-  String line = "{'type': 'LineString', 'coordinates': [[-100, 46], [-100, 46.03]]}";
-  String body = "{'as_of': '%1$s', 'start': '%1$s', 'altitude_m': 70, 'speed_mps': 15, 'coordinates': %2$s, 'starts_in_air': %3$s}";
-  Instant now = client.readServiceTime();
+  void diversionByCoordinatesStartsAboveFreezeOfGroundLayer() throws IOException {
+    Plan survey = createSurvey(46, -300);
+    SkywayClient client = clients.getClient(survey.operator());
+    Reservation hover = new Reservation(createDisk(46, 2), 0b1110, survey.findFlightWindow());
+    PlanId id = client.submitPlan(survey.withEffects(List.of(hover), List.of(), List.of())).id();
+    client.submitPlan(
+        survey
+            .withReference("freeze")
+            .withEffects(
+                List.of(),
+                List.of(
+                    new Constraint.Freeze(Constraint.Terms.of(hover.window()), hover.cells(), 1)),
+                List.of()));
+    String line = "{'type': 'LineString', 'coordinates': [[-100, 46], [-100, 46.03]]}";
+    String body =
+        "{'as_of': '%1$s', 'start': '%1$s', 'altitude_m': 70, 'speed_mps': 15, 'coordinates': %2$s, 'starts_in_air': %3$s}";
+    Instant now = client.readServiceTime();
 
-  assertThat(postAmendment(client, id, body.formatted(now, line, false)).at("/conflict/rule").asText()).isEqualTo("freeze");
-  assertThat(postAmendment(client, id, body.formatted(now, line, true)).path("status").asText()).isEqualTo("admitted");
+    assertThat(
+            postAmendment(client, id, body.formatted(now, line, false))
+                .at("/conflict/rule")
+                .asText())
+        .isEqualTo("freeze");
+    assertThat(postAmendment(client, id, body.formatted(now, line, true)).path("status").asText())
+        .isEqualTo("admitted");
 
-  CommandResult imported = CommandResult.runCommand("import", cluster.writeFile(line.replace('\'', '"')), "--operator=" + survey.operator(), "--start=" + now, "--altitude-m=70", "--speed-mps=12", "--starts-in-air");
-  CommandResult result = cluster.runAs(survey.operator(), "amend", "--reference=survey", "--starts-in-air", "--route=" + cluster.writeFile(imported.output()));
-  assertThat(result.exitCode()).as("%s, %s", imported, result).isZero();
- }
+    CommandResult imported =
+        CommandResult.runCommand(
+            "import",
+            cluster.writeFile(line.replace('\'', '"')),
+            "--operator=" + survey.operator(),
+            "--start=" + now,
+            "--altitude-m=70",
+            "--speed-mps=12",
+            "--starts-in-air");
+    CommandResult result =
+        cluster.runAs(
+            survey.operator(),
+            "amend",
+            "--reference=survey",
+            "--starts-in-air",
+            "--route=" + cluster.writeFile(imported.output()));
+    assertThat(result.exitCode()).as("%s, %s", imported, result).isZero();
+  }
 
- @Test
+  @Test
   void excludedEmergencyWithdrawsNobody() throws IOException {
     List<Plan> flights = List.of(createRoute(43, 1800, 1), createRoute(44, 1800, 1));
     List<PlanId> ids = flights.stream().map(flight -> clients.submitPlan(flight).id()).toList();

@@ -319,7 +319,8 @@ public final class PlanCodec {
   /** Returns whether the plan has a reservation, without decoding any. */
   static boolean hasReservations(byte[] content) {
     BinaryReader reader = skipToFlags(content);
-    Plan.Options _ = PlanOptionCodec.readOptions(content, PlanOptionCodec.readFlags(reader), reader);
+    Plan.Options _ =
+        PlanOptionCodec.readOptions(content, PlanOptionCodec.readFlags(reader), reader);
     reader.readVarint();
     reader.readVarint();
     return reader.readCount() > 0;
@@ -374,7 +375,12 @@ public final class PlanCodec {
       constraints.add(codec.readConstraint(reader));
     }
     return new Effects(
-        units, noiseDb, (flags & PlanOptionCodec.IS_EMERGENCY) != 0, constraints, preamble.replaces(), options);
+        units,
+        noiseDb,
+        (flags & PlanOptionCodec.IS_EMERGENCY) != 0,
+        constraints,
+        preamble.replaces(),
+        options);
   }
 
   private static Constraint resolveConstraint(Constraint constraint, Airspace airspace) {

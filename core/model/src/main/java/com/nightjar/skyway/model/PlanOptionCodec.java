@@ -1,8 +1,11 @@
 package com.nightjar.skyway.model;
 
 import java.util.List;
-import java.util.Comparator;
-/** The part of {@link PlanCodec} for the flags of a plan, and the annotations and options that they name. */
+
+/**
+ * The part of {@link PlanCodec} for the flags of a plan, and the annotations and options that they
+ * name.
+ */
 final class PlanOptionCodec {
   static final int IS_EMERGENCY = 1;
   private static final int HAS_EXIT = 1 << 1;
@@ -15,7 +18,7 @@ final class PlanOptionCodec {
   private static final int HAS_CURRENT_POSITION = 1 << 8;
   private static final int HAS_AMENDMENT = 1 << 9;
 
-private PlanOptionCodec() {}
+  private PlanOptionCodec() {}
 
   static boolean hasAnnotations(Plan plan) {
     return !plan.options().annotations().equals(PlanAnnotations.NONE);
@@ -92,5 +95,4 @@ private PlanOptionCodec() {}
         ? PlanAnnotations.NONE
         : PlanAnnotations.decodeAnnotations(reader.readBytes());
   }
-
 }

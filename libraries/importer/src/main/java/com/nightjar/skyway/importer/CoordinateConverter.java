@@ -46,14 +46,15 @@ public final class CoordinateConverter {
         new ImportContext(
             airspace,
             new ImportOptions(
-                options.start(),
-                options.end(),
-                options.altitudeMeters(),
-                options.speedMetersPerSecond(),
-                options.groundElevationMeters(),
-                AreaRole.RESERVATION,
-                options.margins(),
-                options.ignoredAttributes()).withStartInAir(options.startsInAir()),
+                    options.start(),
+                    options.end(),
+                    options.altitudeMeters(),
+                    options.speedMetersPerSecond(),
+                    options.groundElevationMeters(),
+                    AreaRole.RESERVATION,
+                    options.margins(),
+                    options.ignoredAttributes())
+                .withStartInAir(options.startsInAir()),
             PlanSize.MAX_RESERVED_CELL_COUNT);
     try {
       List<Feature> features = FeatureReader.readJsonFeatures(new JsonField("", document), context);
@@ -83,9 +84,11 @@ public final class CoordinateConverter {
   static ReservationSet coverFlight(
       List<Feature> legs, ImportContext context, CellCover cellCover, LayerConverter layers) {
     ReservationSet reservations = new ReservationSet(context.airspace());
-    for (int index = 0; index < legs.size(); index++) { switch (legs.get(index)) {
+    for (int index = 0; index < legs.size(); index++) {
+      switch (legs.get(index)) {
         case Feature.Route route -> {
-          new RouteCover(context, cellCover, layers).coverRoute(route, index == 0 && context.options().startsInAir(), reservations);
+          new RouteCover(context, cellCover, layers)
+              .coverRoute(route, index == 0 && context.options().startsInAir(), reservations);
           reservations.addLegStart(Objects.requireNonNull(route.start()));
         }
         case Feature.Area area ->

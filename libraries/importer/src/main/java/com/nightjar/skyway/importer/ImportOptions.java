@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param polygonRole the meaning of GeoJSON and KML polygons, and of F3548 volumes
  * @param ignoredAttributes free-form attributes that the user declares to have no effect
  * @param groundVariationMeters how far the ground under closures may lie from its stated elevation
- * @param startsInAir whether the first leg of a flight begins at the height of its first point, without a climb
+ * @param startsInAir whether the first leg of a flight begins at the height of its first point,
+ *     without a climb
  */
 public record ImportOptions(
     @Nullable Instant start,
@@ -25,7 +26,8 @@ public record ImportOptions(
     Margins margins,
     Set<String> ignoredAttributes,
     @Nullable Double groundVariationMeters,
-    MissionOptions mission, boolean startsInAir) {
+    MissionOptions mission,
+    boolean startsInAir) {
   /** Raises {@link RequestException} for a value out of range. */
   public ImportOptions {
     if (start != null && end != null && !end.isAfter(start)) {
@@ -58,7 +60,8 @@ public record ImportOptions(
         margins,
         ignoredAttributes,
         null,
-        MissionOptions.NONE, /* startsInAir= */ false);
+        MissionOptions.NONE,
+        /* startsInAir= */ false);
   }
 
   /** Creates options that ignore no attribute. */
@@ -100,10 +103,21 @@ public record ImportOptions(
   }
 
   public ImportOptions withStartInAir(boolean newStartsInAir) {
- return new ImportOptions(start, end, altitudeMeters, speedMetersPerSecond, groundElevationMeters, polygonRole, margins, ignoredAttributes, groundVariationMeters, mission, newStartsInAir);
- }
+    return new ImportOptions(
+        start,
+        end,
+        altitudeMeters,
+        speedMetersPerSecond,
+        groundElevationMeters,
+        polygonRole,
+        margins,
+        ignoredAttributes,
+        groundVariationMeters,
+        mission,
+        newStartsInAir);
+  }
 
- static void requireRange(String name, @Nullable Double value, double minimum, double maximum) {
+  static void requireRange(String name, @Nullable Double value, double minimum, double maximum) {
     if (value != null && !(value >= minimum && value <= maximum)) {
       throw RequestException.createInvalid(
           "%s is %s, expected %s to %s", name, value, minimum, maximum);

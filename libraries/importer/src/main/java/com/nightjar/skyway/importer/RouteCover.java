@@ -70,7 +70,12 @@ final class RouteCover {
           waypoint.leg().type() == Waypoint.LegType.RETURN
               ? layers.getCeilingMeters()
               : layers.convertWaypointHeight(waypoint.height());
-      double legSeconds = addLeg(previous, index == 0 && startsInAir ? nextMeters : heightMeters, waypoint, nextMeters);
+      double legSeconds =
+          addLeg(
+              previous,
+              index == 0 && startsInAir ? nextMeters : heightMeters,
+              waypoint,
+              nextMeters);
       if (index < route.timing().flownWaypointCount()) {
         minimumSeconds += legSeconds;
       }

@@ -60,7 +60,8 @@ final class ImportFixture {
                 margins,
                 ignoredAttributes,
                 groundVariationMeters,
-                new MissionOptions(takeOffPoint, finishAction, airframe), /* startsInAir= */ false),
+                new MissionOptions(takeOffPoint, finishAction, airframe),
+                /* startsInAir= */ false),
             NOW);
     warnings = List.of();
     List<Plan> plans = importer.importPlans(new ByteArrayInputStream(content), "acme", reference);

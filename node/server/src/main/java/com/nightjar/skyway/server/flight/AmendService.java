@@ -74,7 +74,9 @@ public final class AmendService {
             context,
             () ->
                 CoordinateConverter.convertToReservations(
-                    coordinates, services.config().layouts().getAirspace(), call.options().withStartInAir(diversion.startsInAir())))
+                    coordinates,
+                    services.config().layouts().getAirspace(),
+                    call.options().withStartInAir(diversion.startsInAir())))
         .thenApply(result ->
             request.withChange(
                 new AmendRequest.Diversion(result.reservations(), diversion.startsInAir())));

@@ -98,10 +98,11 @@ class HttpApiTest {
 
   @Test
   void returnsEveryFieldOfPlan() throws Exception {
-    Plan plan = TestServer.createFullPlan("acme"); server.getReplica().savePlan(plan);
- PlanId id = client.submitPlan(plan).id();
+    Plan plan = TestServer.createFullPlan("acme");
+    server.getReplica().savePlan(plan);
+    PlanId id = client.submitPlan(plan).id();
 
- Plan returned = client.sendGet("/v1/plans/" + id).parseSuccess(PlanAnswer.class).plan();
+    Plan returned = client.sendGet("/v1/plans/" + id).parseSuccess(PlanAnswer.class).plan();
 
     assertThat(returned).usingRecursiveComparison().ignoringCollectionOrder().isEqualTo(plan);
   }

@@ -42,7 +42,7 @@ final class LayoutGossip {
       ClusterLayouts.Summary layouts,
       Map<String, AgedStage> reports,
       List<Integer> startedShards,
-      StartPositions startPositions,
+      StartPositions startPositions, List<UUID> endedClusterIds,
       int storedGeneration) {}
 
   private record AgedStage(Stage stage, long ageNanos) {}
@@ -54,6 +54,7 @@ final class LayoutGossip {
   private final IntSupplier storedGeneration;
   private final StartedShards startedShards;
   private final RestoredStart restoredStart;
+  private final ClusterFence fence;
   private final Supplier<ClusterLayouts> ownLayouts;
   private final Map<String, Report> reportsByNode = new ConcurrentHashMap<>();
   private final Set<String> polledAbsentNames = ConcurrentHashMap.newKeySet();
@@ -65,7 +66,8 @@ final class LayoutGossip {
       Supplier<ClusterLayouts> ownLayouts,
       IntSupplier storedGeneration,
       StartedShards startedShards,
-      RestoredStart restoredStart) {
+      RestoredStart restoredStart, ClusterFence fence) {
+    this.fence = fence;
     this.restoredStart = restoredStart;
     this.startedShards = startedShards;
     this.listener = listener;
@@ -172,7 +174,7 @@ final class LayoutGossip {
         layouts,
         listReports(layouts.successorId()),
         startedShards.listShards(),
-        restoredStart.getPositions(),
+        restoredStart.getPositions(), fence.listEndedClusters(),
         storedGeneration.getAsInt());
   }
 
@@ -186,6 +188,7 @@ final class LayoutGossip {
       long startNanos = System.nanoTime();
       long startPosition = restoredStart.getPositions().findLowestPosition();
       Summary summary = queryPeer(peer, LayoutDocument.SUMMARY, Summary.class);
+      fence.receiveEndedClusters(summary.endedClusterIds());
       ClusterLayouts.Summary own = ownLayouts.get().createSummary();
 
       if (own.clusterId().equals(summary.layouts().clusterId())) {

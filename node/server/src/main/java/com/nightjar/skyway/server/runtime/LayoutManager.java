@@ -113,6 +113,7 @@ final class LayoutManager {
     startedShards = new StartedShards(directory.root());
     restoredStart = new RestoredStart(settings.cluster(), directory, settings.nodeName());
     storedHistory = new StoredHistory(directory, layouts.clusterId());
+    ClusterFence fence = new ClusterFence(settings, failure);
     gossip =
         new LayoutGossip(
             listener,
@@ -120,12 +121,13 @@ final class LayoutManager {
             this::getLayouts,
             this::findStoredGeneration,
             startedShards,
-            restoredStart);
+            restoredStart, fence);
     listener.setUnknownTransportListener(this::handleUnknownTransport);
     listener.setOfferReceiver(this::receiveOffer);
     if (!directory.isInitialized()) {
       layouts = discoverLayouts();
     }
+    fence.requireNoSuccessor();
     List<Layout> ownLayouts = layouts.requireNodeLayouts(settings.nodeName());
     if (layouts.hasChanged()) {
       storeLayouts(layouts);

@@ -1,13 +1,16 @@
 package com.nightjar.skyway.server.runtime;
 
 import com.nightjar.skyway.storage.DurableFiles;
-import java.nio.file.Files;
 import java.io.IOException;
-import java.util.List;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.UUID;
 
-/** Ends a node permanently once it has heard of the successor that a salvage of its cluster led to. Thread-safe. */
+/**
+ * Ends a node permanently once it has heard of the successor that a salvage of its cluster led to.
+ * Thread-safe.
+ */
 final class ClusterFence {
   private final NodeSettings settings;
   private final FailureLatch failure;
@@ -18,7 +21,10 @@ final class ClusterFence {
     this.failure = failure;
     // The successor may use the same paths, so the name has the cluster's id.
     String fileName = "salvaged-" + settings.cluster().getClusterId() + "-" + settings.nodeName();
-    markerFiles = List.of(settings.dataDirectory().resolve(fileName), settings.cluster().getPath().resolve(fileName));
+    markerFiles =
+        List.of(
+            settings.dataDirectory().resolve(fileName),
+            settings.cluster().getPath().resolve(fileName));
   }
 
   /** Returns the clusters whose successor this one is. */

@@ -42,7 +42,8 @@ final class LayoutGossip {
       ClusterLayouts.Summary layouts,
       Map<String, AgedStage> reports,
       List<Integer> startedShards,
-      StartPositions startPositions, List<UUID> endedClusterIds,
+      StartPositions startPositions,
+      List<UUID> endedClusterIds,
       int storedGeneration) {}
 
   private record AgedStage(Stage stage, long ageNanos) {}
@@ -66,7 +67,8 @@ final class LayoutGossip {
       Supplier<ClusterLayouts> ownLayouts,
       IntSupplier storedGeneration,
       StartedShards startedShards,
-      RestoredStart restoredStart, ClusterFence fence) {
+      RestoredStart restoredStart,
+      ClusterFence fence) {
     this.fence = fence;
     this.restoredStart = restoredStart;
     this.startedShards = startedShards;
@@ -174,7 +176,8 @@ final class LayoutGossip {
         layouts,
         listReports(layouts.successorId()),
         startedShards.listShards(),
-        restoredStart.getPositions(), fence.listEndedClusters(),
+        restoredStart.getPositions(),
+        fence.listEndedClusters(),
         storedGeneration.getAsInt());
   }
 

@@ -121,7 +121,8 @@ final class LayoutManager {
             this::getLayouts,
             this::findStoredGeneration,
             startedShards,
-            restoredStart, fence);
+            restoredStart,
+            fence);
     listener.setUnknownTransportListener(this::handleUnknownTransport);
     listener.setOfferReceiver(this::receiveOffer);
     if (!directory.isInitialized()) {

@@ -1,7 +1,7 @@
 # Replicas diverge after a forced recovery of shards
 
 Reports: later recovery 4
-Status: partly fixed
+Status: fixed
 
 In one of ten runs of the script of an independent tester (a model) of recovery, a node reported another digest than its peers after both shards were forced, and stopped serving.
 That run's data is gone. Its schedule, repeated in the simulator with random load, start times and stalls, left different stores in 38 of at most 300 seeds, and stopped a replica with an exception in 7.
@@ -18,3 +18,7 @@ Each test failed before, and forces only one shard. With the first two fixes, 3 
 
 **What remains.** If the lost target spanned several partitions, the others cannot know that they voted. If one of them answers a late replica first, that replica drops the plan, and the digests stop it.
 The third test expects this with two partitions. Copying every plan with an unknown target would bring back the second cause (reasoned).
+
+**Fix in 0.4.0.** The forced recovery and its tests are deleted, and an offline [salvage](salvage.md) replaces it. One process computes the history, and every replica starts from its stores.
+
+**Test.** `SalvageShardTest.keepsCrossingPlansAndChangesThatOneShardMissed`.

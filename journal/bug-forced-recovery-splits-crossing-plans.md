@@ -1,7 +1,7 @@
 # A forced recovery of one shard splits the plans that cross shards
 
 Reports: core 1, later recovery 1, later recovery 2, later recovery 3, later forced 4
-Status: partly fixed
+Status: fixed
 
 An independent tester (a model) of the core found it. Plans and configuration changes that the forced shard lost stay decided in the other shards. Such a flight is still cleared although its cells
 in the forced shard are given away, a resend can get 504 for ever, and the shards' configuration versions differ. A forced recovery reconciles only the partitions of its own shard.
@@ -45,3 +45,7 @@ It now explains the exclusion without figures (`ExplainerTest.explainsExclusionW
 It now reports `lost_plan` with the missing id, and continues from the listed verdict (`HistoryVerifierTest.reportsLostCoreMemberAsLostPlan` and `judgesLaterPlansByAmendmentOfLostTarget`).
 
 It still exits with 1. The lost plan's content and position are gone, so nothing tells it from a plan that a defect lost, or from an id that a wrong exclusion invented. `lab/known-bugs/run.py lost_core` shows it.
+
+**Fix in 0.4.0.** The forced recovery and its tests are deleted, and an offline [salvage](salvage.md) replaces it. One copy of a crossing plan suffices, an overload is repaired by a withdrawal, and the archive file fills the gap of an old survivor. `verify` checks the active set where verdicts may rest on lost plans.
+
+**Test.** `SalvageShardTest`, `SalvageLayoutTest.requiresArchiveThatSurvivorPredates` and `lab/system-tests/test_salvage.py`.

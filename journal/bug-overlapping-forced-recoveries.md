@@ -1,7 +1,7 @@
 # A node stops or diverges when a forced recovery overlaps another, or the return of a missing disk
 
 Reports: the [model of forced recoveries](bug-forced-recovery.md#the-whole-rule-in-the-model)
-Status: open
+Status: fixed
 
 The model found two schedules, and `ForcedScheduleTest` expects them on the real replicator, each with a control. They were not run on separate processes.
 
@@ -19,3 +19,7 @@ A node that stops says `has different committed entries`, and keeps its data. By
 The frames do not show which logs a recovery continued, only their hash, so an included member cannot tell a longer log from a shorter one before the conflict.
 Two checks without a new field were rejected by reasoning. The sources of a member's entries cannot be compared with the included members, because that mask loses each member that votes.
 A comparison with the forced member's last reported tails would also supersede a member that had fetched from a second survivor, which is the usual case.
+
+**Fix in 0.4.0.** The forced recovery and its tests are deleted, and an offline [salvage](salvage.md) replaces it. No running node takes part. The successor has a new cluster id, forked inputs are refused, and an old node that hears the successor exits.
+
+**Test.** `SalvageInputTest.refusesForkedDisk` and `SalvageTest.oldNodeExitsPermanentlyOnceItHearsSuccessor`.

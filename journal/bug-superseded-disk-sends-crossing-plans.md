@@ -13,3 +13,7 @@ In a scripted simulation, the second shard copied the plan from it, and then ser
 **Test.** `CrossingPlanSenderTest`, which failed before. In the scripted simulation, which is not in the tree, neither shard then had the plan. It was not run on nodes.
 
 **Cost.** A restarted replica that hears no voter now counts as [one that is down](bug-forced-recovery-splits-crossing-plans.md). An old process that still votes, as after a pause, is not detected.
+
+**Fix in 0.4.0.** The forced recovery and its tests are deleted, and an offline [salvage](salvage.md) replaces it. No node copies crossing plans any more, and a disk with another history is refused as an input.
+
+**Test.** `SalvageInputTest.refusesForkedDisk`.

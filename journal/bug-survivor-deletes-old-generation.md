@@ -1,7 +1,7 @@
 # A survivor that missed a layout change deletes the last copy
 
 Reports: recovery retest 3, last 1, later ops 1, layout retest 2, layout retest 3
-Status: partly fixed
+Status: fixed
 
 An independent tester (a model) of the recovery fixes found it. One node missed a layout change, and the other disks were then lost. The erased nodes knew the new layout from their
 cluster directories, which bug-deleted-generation-starts-again.md introduced. The survivor learned it from them, and deleted its generation.
@@ -43,3 +43,7 @@ A tester (a model) of that fix found that a survivor still rolled back while its
 
 The cluster also waits wherever a condition of the rollback fails. `layout/survivor_resumes_earlier_layout.py` has a case for each.
 Keeping the successor's log through a rollback, and passing the survivors to the reloaded replica, were not tried.
+
+**Fix in 0.4.0.** The forced recovery and its tests are deleted, and an offline [salvage](salvage.md) replaces it. It reads the stores and logs of any generation, so none of the cases above waits.
+
+**Test.** `SalvageLayoutTest.keepsPlansOfSurvivorsThatMissedChanges` and `keepsPlansOfSurvivorThatStoppedInHandover`.

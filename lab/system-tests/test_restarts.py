@@ -4,11 +4,20 @@ import json
 import shutil
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 import pytest
 
-from cluster_harness import Cluster, allocate_port, create_clock_environment, poll_until
+from cluster_harness import (
+    Cluster,
+    allocate_port,
+    create_clock_environment,
+    create_flight,
+    get_slot_start,
+    poll_until,
+    require,
+)
 from cluster_harness.scenarios import create_indexed_flight, create_small_cluster
 
 NODE_A, NODE_B, NODE_C = "region0-0", "region1-0", "region2-0"
@@ -147,3 +156,24 @@ def test_one_of_two_processes_with_the_same_name_exits():
         exited_processes = poll_until(lambda: [process for process in processes if process.poll() is not None], 45)
         assert exited_processes
         assert "another process runs as node" in exited_processes[0].read_output()
+
+
+def test_sigterm_completes_requests_with_several_steps():
+    """SIGTERM follows 0.1 s after the last of 10 flights that must be delayed."""
+    with Cluster(is_secure=True, round_trip_ms=200) as cluster, ThreadPoolExecutor(10) as executor:
+        start = get_slot_start(1800)
+
+        def send_flight(reference):
+            body = {"plan": create_flight(reference, start)}
+            return cluster.send_request("/v1/flights?max_delay_seconds=600", body, operator="acme")
+
+        cluster.submit_plan(create_flight("conflicting", start, 120, operator="city", units=4))
+        require(send_flight("warm-up").status == 200, "the first flight has no verdict")
+        futures = []
+        for index in range(10):
+            futures.append(executor.submit(send_flight, f"order-{index}"))
+            time.sleep(0.1)
+        cluster.signal_nodes(signal.SIGTERM, NODE_A)
+        for future in futures:
+            status, answer = future.result()
+            assert status != 504 or "shutting down" not in answer["error"]["message"]

@@ -4,7 +4,17 @@ import time
 
 import pytest
 
-from cluster_harness import CELL, Cluster, create_clock_environment, create_flight, create_plan, create_window, require
+from cluster_harness import (
+    CELL,
+    Cluster,
+    create_clock_environment,
+    create_flight,
+    create_plan,
+    create_window,
+    format_time,
+    require,
+    wait_until,
+)
 from cluster_harness.scenarios import DAY_SECONDS, advance_clocks, create_indexed_flight, create_small_cluster
 
 CAPACITY_CHANGE = create_plan(
@@ -57,18 +67,24 @@ def test_order_has_all_edges_after_a_downtime_of_61_days():
             assert [edge["id"] for edge in answer["order"]["after"]] == [flight_id]
 
 
-@pytest.mark.known_bug("capacity-change-starts-in-the-past")
 def test_capacity_change_without_start_ignores_a_flight_that_ended_in_a_downtime():
     with create_small_cluster() as cluster:
         cluster.submit_plan(create_flight("ends-in-downtime", cluster.get_time() + 3600))
         advance_clocks(cluster, 3 * 3600, confirms_time=False)
         time.sleep(2)
+        status, answer = cluster.send_request("/v1/plans", CAPACITY_CHANGE)
+        assert status == 503, answer
+        assert "confirm-time" in answer["error"]["message"]
+        cluster.run_command("cluster", "confirm-time", format_time(cluster.get_time()))
+        wait_until(lambda: cluster.send_request("/v1/plans", CAPACITY_CHANGE).status == 200, 30, "a verdict", 0.2)
         verdict = cluster.submit_plan(CAPACITY_CHANGE, None)
         assert verdict["status"] == "admitted", verdict
 
 
 def change_capacity_by_request(cluster):
-    return cluster.submit_plan(CAPACITY_CHANGE, None)["status"]
+    status, answer = cluster.send_request("/v1/plans", CAPACITY_CHANGE)
+    require(status == 200 or "confirm-time" in answer["error"]["message"], answer)
+    return answer.get("status")
 
 
 def change_capacity_by_command(cluster):
@@ -82,13 +98,11 @@ def change_capacity_by_command(cluster):
     [
         (change_capacity_by_request, True),
         (change_capacity_by_command, False),
-        pytest.param(
-            change_capacity_by_command, True, marks=pytest.mark.known_bug("capacity-change-starts-in-the-past")
-        ),
+        (change_capacity_by_command, True),
     ],
 )
 def test_fast_clocks_do_not_postpone_a_capacity_change(change_capacity, has_future_flight):
-    """While two of three clocks are 3 hours ahead, a change to capacity 0 is excluded or closes the cell at once."""
+    """While two of three clocks are 3 hours ahead, a change to capacity 0 is not admitted or closes the cell at once."""
     with Cluster() as cluster:
         now = cluster.get_time()
         if has_future_flight:

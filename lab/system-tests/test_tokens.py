@@ -1,6 +1,7 @@
 """Expired and revoked tokens under wrong clocks and lagging nodes."""
 
 import shutil
+import threading
 import time
 from contextlib import closing
 
@@ -23,7 +24,6 @@ from cluster_harness.scenarios import UNEVEN_ROUND_TRIPS_MS, create_indexed_flig
 from cluster_harness.token_issuer import TokenIssuer
 
 
-@pytest.mark.known_bug("token-of-fast-clock-survives-revocation")
 def test_revocation_covers_an_unused_token_that_a_fast_clock_issued_offline():
     lead_seconds = 40
     with Cluster(region_count=1, is_secure=True) as cluster:
@@ -143,3 +143,17 @@ def test_lagging_node_refuses_the_tokens_of_a_changed_issuer():
                 statuses = [connection.wait_for_status(stream_id) for stream_id in stream_ids]
             plans = cluster.require_answer(f"/v1/plans?operator={operator}&active=true&consistency=latest")["plans"]
             assert [plan for plan in plans if plan["position"] > session] == [], statuses
+
+
+def test_briefly_isolated_node_saves_no_plan_that_is_sent_after_a_suspension():
+    with Cluster(has_proxies=True) as cluster:
+        node = cluster.names[2]
+        change = {"base_version": 0, "operator": {"operator": "acme", "suspended": True}}
+        cluster.submit_plan(create_flight("before", get_slot_start(3600)), node=node)
+        cluster.isolate_node(node)
+        cluster.submit_plan(create_plan("admin", "suspension", change=change))
+        healing = threading.Timer(0.1, cluster.heal_links)
+        healing.start()
+        response = cluster.send_request("/v1/plans", create_flight("after", get_slot_start(7200)), node=node)
+        healing.join()
+        assert response.status in (403, 503), response

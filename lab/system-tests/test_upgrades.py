@@ -1,5 +1,6 @@
 """Data and unfinished work of earlier releases, opened by this one."""
 
+import json
 import random
 import time
 
@@ -42,7 +43,6 @@ def upgrade_nodes(cluster):
     cluster.start_nodes()
 
 
-@pytest.mark.known_bug("default-noise-changes-identity")
 def test_flight_keeps_its_id_after_0_2_0_lowered_the_default_noise():
     with Cluster(launcher=get_launcher("0.2.0")) as cluster:
         flight = create_flight("flight", cluster.get_time() + 3600)
@@ -54,10 +54,17 @@ def test_flight_keeps_its_id_after_0_2_0_lowered_the_default_noise():
         cluster.use_successor("successor")
         cluster.start_nodes()
         upgrade_nodes(cluster)
+        cluster.terminate_nodes()
+        origin = json.loads((cluster.cluster_directory / "cluster.json").read_text())["origin"]
+        earlier_defaults = [{"noise_db": 70, "through": origin["position"]}]
+        airspace = cluster.write_json({"default_noise_db": 65, "earlier_noise_defaults": earlier_defaults})
+        options = [f"--data-root={cluster.data_root}", f"--airspace={airspace}"]
+        cluster.run_command("reconfigure", "airspace", *options, *cluster.list_successor_options("upgraded"))
+        cluster.use_successor("upgraded")
+        cluster.start_nodes()
         assert cluster.submit_plan(flight | {"noise_db": 70}, None)["id"] == first_id
 
 
-@pytest.mark.known_bug("archive-second-verdict")
 def test_plan_that_0_2_0_archived_gets_its_verdict():
     with Cluster(launcher=get_launcher("0.2.0"), clock_offset_seconds=-3 * DAY_SECONDS) as cluster:
         flight = create_flight("flight", cluster.get_time() + 600)
@@ -65,19 +72,39 @@ def test_plan_that_0_2_0_archived_gets_its_verdict():
         advance_clocks(cluster, 3 * DAY_SECONDS)
         cluster.run_command("archive", "--older-than-days=1", f"--directory={cluster.directory / 'archive'}")
         upgrade_nodes(cluster)
+        assert cluster.send_request("/v1/plans", flight).status == 410
+        cluster.run_command("backup", "--output=backup")
+        cluster.terminate_nodes()
+        sources = ["--backup=archive", "--backup=backup"]
+        cluster.run_command("restore", *sources, *cluster.list_successor_options("restored"))
+        cluster.use_successor("restored")
+        cluster.start_nodes()
         status, answer = cluster.send_request("/v1/plans", flight)
         assert (status, answer.get("id")) == (200, flight_id), answer
 
 
-@pytest.mark.known_bug("format-1-after-upgrade", is_race=True)
-def test_replay_keeps_the_verdict_of_a_long_search():
+def test_replay_keeps_the_verdict_of_a_long_search_or_asks():
     """The node is killed before its checkpoint, so the upgraded node replays the plan."""
     with Cluster(region_count=1, airspace=CORRIDOR_AIRSPACE, launcher=get_launcher("0.1.0")) as cluster:
         plan = create_hard_formula()
-        old_status = cluster.submit_plan(plan, None)["status"]
+        old_verdict = cluster.submit_plan(plan, None)
         cluster.kill_nodes()
-        upgrade_nodes(cluster)
-        assert cluster.submit_plan(plan, None)["status"] == old_status
+        cluster.launcher = CURRENT_LAUNCHER
+        cluster.launch_nodes()
+        process = cluster.processes[cluster.names[0]]
+        wait_until(lambda: process.poll() is not None or read_status(cluster, old_verdict["id"]), 90, "a result", 0.2)
+        expected_status = old_verdict["status"]
+        if process.poll() is not None:
+            assert old_verdict["id"] in process.read_output()
+            cluster.launch_nodes(environment={"SKYWAY_ACCEPT_QUARANTINE": old_verdict["id"]})
+            cluster.wait_until_healthy()
+            expected_status = "quarantined"
+        assert cluster.submit_plan(plan, None)["status"] == expected_status
+
+
+def read_status(cluster, plan_id):
+    status, answer = cluster.send_request(f"/v1/plans/{plan_id}")
+    return status == 200 and answer["status"]
 
 
 def test_replaying_nodes_keep_the_verdict_that_a_peer_has_stored():

@@ -95,7 +95,7 @@ final class ChangeAirspaceCommand implements Callable<Integer> {
   @Mixin private AreaOptions area;
   @Mixin private ChangeOptions change;
 
-  private boolean startsAtServiceTime;
+  
 
   @Override
   public Integer call() throws IOException {
@@ -113,9 +113,7 @@ final class ChangeAirspaceCommand implements Callable<Integer> {
                     airspace.getSlotStartSeconds(
                         airspace.getStartSlot(clocks.serviceTime().getEpochSecond())));
             RuleEdit next = edit.withStart(start);
-            if (startsAtServiceTime) {
-              next = raiseStart(next, slotStart);
-            }
+            
             if (target != null) {
               AirspaceRules rules = new AirspaceRules(airspace, configuration.listVersions());
               Instant time = Objects.requireNonNullElse(start, clocks.serviceTime());
@@ -130,12 +128,9 @@ final class ChangeAirspaceCommand implements Callable<Integer> {
             return isApplied ? null : next;
           };
       ChangeOptions.Report report = change.submitChange(client, change.getOperator(), factory);
-      // A change holds from its position, which may lag behind ended flights. The service time is
-      // only the second choice, because it may instead be wrongly ahead.
-      if (report.violations() != null && readClocks(client).clockLagSeconds() > 0) {
-        startsAtServiceTime = true;
-        change.printProgress("positions lag; trying from the service time " + now);
-        report = change.submitChange(client, change.getOperator(), factory);
+      if (report.violations() != null && start == null && readClocks(client).clockLagSeconds() > 0) {
+        change.printProgress(
+            "positions lag after a downtime, so these plans may have ended; check the clocks and run 'skyway cluster confirm-time', or pass --start");
       }
       // New plans may be booked meanwhile, so each further attempt leaves twice the margin.
       for (int count = 0;

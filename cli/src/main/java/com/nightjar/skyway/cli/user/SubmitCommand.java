@@ -1,5 +1,6 @@
 package com.nightjar.skyway.cli.user;
 
+import java.util.concurrent.atomic.LongAccumulator;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.CheckAnswer;
@@ -42,7 +43,7 @@ import picocli.CommandLine.Parameters;
     exitCodeListHeading = "Exit codes:%n",
     exitCodeList = {
       "0:all admitted",
-      "1:refused or failed",
+      "1:refused or failed, or the import left a zone open",
       "3:excluded, quarantined or already replaced",
       "4:pending or unknown; submit the same file again"
     })
@@ -98,7 +99,8 @@ public final class SubmitCommand implements Callable<Integer> {
     UsageException.requireRange("--concurrency", concurrency, 1, 256);
     try (InputStream input = InputFiles.openFile(file);
         SkywayClient client = connection.openClient()) {
-      List<Plan> plans = PlanFileReader.readPlans(input, client.getAirspace());
+      LongAccumulator importErrorCount = new LongAccumulator(Math::max, 0);
+List<Plan> plans = PlanFileReader.readPlans(input, client.getAirspace(), importErrorCount::accumulate);
       for (Plan plan : plans) {
         if (isPreempting && !plan.isEmergency()) {
           throw RequestException.createInvalid(
@@ -108,7 +110,12 @@ public final class SubmitCommand implements Callable<Integer> {
       if (maxDelaySeconds != null && (isDryRun || isPreempting)) {
         throw new UsageException("--max-delay-s excludes --dry-run and --preempt");
       }
-      return processPlans(client, plans);
+      int exitCode = processPlans(client, plans);
+      if (importErrorCount.get() == 0) {
+        return exitCode;
+      }
+      output.printWarning("the import of these plans reported %d zone(s) or volume(s) as NOT CLOSED".formatted(importErrorCount.get()));
+      return exitCode == Output.EXIT_UNDECIDED ? exitCode : CommandLine.ExitCode.SOFTWARE;
     }
   }
 

@@ -85,9 +85,5 @@ public final class TokenClock {
         .withTimeouts(TIMEOUT, TIMEOUT.dividedBy(2));
   }
 
-  public static Instant readIssueTime(Path clusterDirectory, TokenSigner signer) {
-    return readIssueClaims(clusterDirectory, signer, "")
-        .map(IssueClaims::time)
-        .orElseGet(Instant::now);
-  }
+  
 }

@@ -291,26 +291,6 @@ class ExitCodeClusterTest {
         .contains("1 cell(s) have their own");
   }
 
-  @Test
-  void capacityChangeStartsAtServiceTimeWhilePositionsLag() throws IOException {
-    clients.submitPlan(SecureCluster.createFlight("ended", "a", 41, 4, false));
-    Duration lag = Duration.ofHours(3);
-    SubmissionProxy laggingNode =
-        new SubmissionProxy(
-            clients.getClient("authority"),
-            cluster.cluster.getTopology().nodes().getFirst(),
-            _ -> {},
-            (target, answer) ->
-                target.equals("/v1/recovery")
-                    ? ((ObjectNode) answer)
-                        .put("clock_lag_seconds", lag.toSeconds())
-                        .put("service_time", Instant.now().plus(lag).toString())
-                    : answer);
-    String[] command = {"config", "airspace", "--at=41,-100", "--capacity=2"};
-
-    assertThat(laggingNode.runCommand(command).output()).contains("applied");
-    assertThat(laggingNode.runCommand(command).output()).contains("unchanged");
-  }
 
   private static List<PlanId> listPlans(Plan flight, Window window) {
     return new AreaClosure(

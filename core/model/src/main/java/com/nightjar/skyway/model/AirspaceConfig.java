@@ -100,6 +100,14 @@ public record AirspaceConfig(
    */
   public AirspaceConfig inheritNoiseDefaults(AirspaceConfig previous, long through) {
     List<NoiseDefault> defaults = new ArrayList<>(previous.earlierNoiseDefaults);
+    // 0.2.0 did not record its changes, so the administrator states them.
+    for (NoiseDefault stated : earlierNoiseDefaults) {
+      if (!defaults.contains(stated) && stated.parseThrough() <= through) {
+        defaults.add(stated);
+      } else if (!defaults.contains(stated)) {
+        throw RequestException.createInvalid("earlier_noise_defaults.through is %s, expected at most the history's end %s", stated.through(), Positions.formatPosition(through));
+      }
+    }
     if (previous.defaultNoiseDb != defaultNoiseDb) {
       defaults.add(new NoiseDefault(previous.defaultNoiseDb, Positions.formatPosition(through)));
     }

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.storage;
 
+import java.nio.file.attribute.PosixFilePermissions;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -28,6 +29,13 @@ public final class DurableFiles {
       createDirectory(parent);
       Files.createDirectories(directory);
       syncPath(parent);
+    }
+  }
+
+  /** Closes {@code directory} to other users, without a sync. Only its owner can do that. */
+  public static void restrictDirectory(Path directory) throws IOException {
+    if (Files.getOwner(directory).equals(Files.getOwner(Path.of("/proc/self")))) {
+      Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
     }
   }
 

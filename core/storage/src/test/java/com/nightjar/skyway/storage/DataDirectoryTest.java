@@ -1,5 +1,6 @@
 package com.nightjar.skyway.storage;
 
+import java.nio.file.attribute.PosixFilePermissions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -125,6 +126,13 @@ class DataDirectoryTest {
   }
 
   @Test
+  void closesExistingDirectoryToOtherUsers() throws IOException {
+    Files.setPosixFilePermissions(root, PosixFilePermissions.fromString("rwxr-xr-x"));
+    DataDirectory.open(root, IDENTITY).close();
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(root))).isEqualTo("rwx------");
+  }
+
+  @Test
   void identityIsIndependentOfLocale() throws IOException {
     Locale original = Locale.getDefault();
     Locale.setDefault(Locale.forLanguageTag("ar-EG"));
@@ -143,7 +151,7 @@ class DataDirectoryTest {
     Files.writeString(
         file,
         Files.readString(file)
-            .replace("version=3", "version=1")
+            .replace("version=4", "version=1")
             .replace("=1/2/", "=\u0661/\u0662/"));
     DataDirectory.open(root, IDENTITY).close();
     assertThat(Files.readString(file)).contains("format_version=4", "shard_map=1/2/");

@@ -130,7 +130,7 @@ record LoadedReplica(
                       environment,
                       registry,
                       partition -> Objects.requireNonNull(stores.get(partition)),
-                      Engines::createEngine))
+                      Format1QuarantineGuard::createEngine))
               .toList();
       Sequencer sequencer = new Sequencer(config, environment, registry);
       sequencer.requireStoredPosition(requiredPosition);

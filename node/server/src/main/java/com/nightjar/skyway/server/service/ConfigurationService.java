@@ -1,5 +1,8 @@
 package com.nightjar.skyway.server.service;
 
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Verdict;
+import com.nightjar.skyway.replica.Acknowledgement;
 import com.nightjar.skyway.api.AirspaceJson;
 import com.nightjar.skyway.api.AppliedSet;
 import com.nightjar.skyway.api.ConfigurationAnswer;
@@ -37,6 +40,9 @@ import org.jspecify.annotations.Nullable;
 public final class ConfigurationService {
   private static final long POLL_INTERVAL_MILLIS = 10;
   private static final int MAX_POLL_COUNT = 300;
+
+/** The lag of 1.5 s at which a partition stops proposing, plus an allowance for its clock. */
+private static final long ENFORCEMENT_MILLIS = 2000;
 
   private record IndexedRules(long version, AirspaceRules rules) {}
 
@@ -141,6 +147,37 @@ public final class ConfigurationService {
           context.requireCurrent(result.isStale());
           return ViolationsAnswer.of(result.value(), layouts.getAirspace(), result.through());
         });
+  }
+
+  /**
+   * While positions lag, a downtime looks like fast clocks, so it is unknown whether the conflicts of a
+   * rule change without a start have ended. Such a new change gets no verdict.
+   */
+  CompletableFuture<?> requireKnownStart(RequestContext context, Plan plan, PlanId id, RuleEdit edit) {
+    if (edit.start() != null || !calls.hasClockLag()) {
+      return CompletableFuture.allOf();
+    }
+    return listViolations(context, plan)
+        .thenAcceptBoth(
+            calls.readDecidedPlans(context, List.of(id), ReadBound.NONE),
+            (violations, saved) -> {
+              if (saved.isEmpty() && !violations.ids().isEmpty()) {
+                throw new RequestException(
+                    ErrorCode.UNAVAILABLE,
+                    "the change conflicts with plans that may have ended, since positions lag after a downtime; run 'skyway cluster confirm-time', or give the change a start");
+              }
+            });
+  }
+
+  /** Yields {@code result} once no node that has missed an admitted {@code edit} still proposes plans. */
+  CompletableFuture<Acknowledgement> awaitEnforcement(RequestContext context, ConfigurationEdit edit, Acknowledgement result, long waitMillis) {
+    String operator = edit instanceof OperatorSettings settings ? settings.operator() : "";
+    if (!Verdict.ADMITTED.equals(result.verdict()) || !edit.mayWithdrawAccess(operator)) {
+      return CompletableFuture.completedFuture(result);
+    }
+    long ageMillis = TimeUnit.MICROSECONDS.toMillis(Positions.getMicros(replica.getConfigurationThrough()) - Positions.getMicros(result.position()));
+    long delayMillis = Math.min(context.getRemainingMillis(waitMillis), ENFORCEMENT_MILLIS - Math.max(0, ageMillis));
+    return CompletableFuture.supplyAsync(() -> result, CompletableFuture.delayedExecutor(delayMillis, TimeUnit.MILLISECONDS, context.executor()));
   }
 
   boolean isSuspended(String operator) {

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.service;
 
+import com.nightjar.skyway.model.RuleEdit;
 import com.nightjar.skyway.api.AppliedSet;
 import com.nightjar.skyway.api.CheckAnswer;
 import com.nightjar.skyway.api.ConflictAnswer;
@@ -172,6 +173,9 @@ public final class PlanService {
         check == null
             ? sendAuthorizedSubmission(context, submission)
             : check.thenCompose(_ -> sendAuthorizedSubmission(context, submission));
+    if (plan.options().change() instanceof ConfigurationChange change) {
+      acknowledgement = acknowledgement.thenCompose(result -> configurations.awaitEnforcement(context, change.edit(), result, waitMillis));
+    }
     return acknowledgement.thenCompose(result -> completeAnswer(context, plan, result, formatter));
   }
 
@@ -381,6 +385,9 @@ public final class PlanService {
     if (plan.options().change()
         instanceof ConfigurationChange(long baseVersion, RetentionEdit edit)) {
       return retention.checkEdit(context, baseVersion, edit);
+    }
+    if (plan.options().change() instanceof ConfigurationChange(long _, RuleEdit edit)) {
+      return configurations.requireKnownStart(context, plan, id, edit);
     }
     if (needsSuspensionCheck(plan)) {
       return new SuspensionCheck(replica, context, airspace.get(), plan)

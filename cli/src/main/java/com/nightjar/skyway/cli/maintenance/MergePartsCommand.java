@@ -128,8 +128,16 @@ public final class MergePartsCommand implements Callable<Integer> {
     }
     ClusterDirectory cluster = connection.openClusterDirectory();
     TokenSigner signer = new TokenSigner(cluster.getSecurityFiles().getTokenSigningKey());
-    TokenClock.IssueClaims claims = TokenClock.readIssueClaims(cluster.getPath(), signer, operator).orElseGet(() -> new TokenClock.IssueClaims(Instant.now(), 0));
-    String token = signer.signToken(operator, scopes, claims.time(), claims.time().plus(TOKEN_LIFETIME), claims.generation());
+    TokenClock.IssueClaims claims =
+        TokenClock.readIssueClaims(cluster.getPath(), signer, operator)
+            .orElseGet(() -> new TokenClock.IssueClaims(Instant.now(), 0));
+    String token =
+        signer.signToken(
+            operator,
+            scopes,
+            claims.time(),
+            claims.time().plus(TOKEN_LIFETIME),
+            claims.generation());
     return SkywayClient.connect(config.withToken(() -> token));
   }
 

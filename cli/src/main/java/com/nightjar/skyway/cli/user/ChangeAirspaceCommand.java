@@ -95,8 +95,6 @@ final class ChangeAirspaceCommand implements Callable<Integer> {
   @Mixin private AreaOptions area;
   @Mixin private ChangeOptions change;
 
-  
-
   @Override
   public Integer call() throws IOException {
     try (SkywayClient client = change.getConnection().openClient()) {
@@ -113,7 +111,7 @@ final class ChangeAirspaceCommand implements Callable<Integer> {
                     airspace.getSlotStartSeconds(
                         airspace.getStartSlot(clocks.serviceTime().getEpochSecond())));
             RuleEdit next = edit.withStart(start);
-            
+
             if (target != null) {
               AirspaceRules rules = new AirspaceRules(airspace, configuration.listVersions());
               Instant time = Objects.requireNonNullElse(start, clocks.serviceTime());
@@ -128,7 +126,9 @@ final class ChangeAirspaceCommand implements Callable<Integer> {
             return isApplied ? null : next;
           };
       ChangeOptions.Report report = change.submitChange(client, change.getOperator(), factory);
-      if (report.violations() != null && start == null && readClocks(client).clockLagSeconds() > 0) {
+      if (report.violations() != null
+          && start == null
+          && readClocks(client).clockLagSeconds() > 0) {
         change.printProgress(
             "positions lag after a downtime, so these plans may have ended; check the clocks and run 'skyway cluster confirm-time', or pass --start");
       }

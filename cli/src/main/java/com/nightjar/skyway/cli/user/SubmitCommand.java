@@ -1,6 +1,5 @@
 package com.nightjar.skyway.cli.user;
 
-import java.util.concurrent.atomic.LongAccumulator;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.CheckAnswer;
@@ -29,6 +28,7 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAccumulator;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -100,7 +100,8 @@ public final class SubmitCommand implements Callable<Integer> {
     try (InputStream input = InputFiles.openFile(file);
         SkywayClient client = connection.openClient()) {
       LongAccumulator importErrorCount = new LongAccumulator(Math::max, 0);
-List<Plan> plans = PlanFileReader.readPlans(input, client.getAirspace(), importErrorCount::accumulate);
+      List<Plan> plans =
+          PlanFileReader.readPlans(input, client.getAirspace(), importErrorCount::accumulate);
       for (Plan plan : plans) {
         if (isPreempting && !plan.isEmergency()) {
           throw RequestException.createInvalid(
@@ -114,7 +115,9 @@ List<Plan> plans = PlanFileReader.readPlans(input, client.getAirspace(), importE
       if (importErrorCount.get() == 0) {
         return exitCode;
       }
-      output.printWarning("the import of these plans reported %d zone(s) or volume(s) as NOT CLOSED".formatted(importErrorCount.get()));
+      output.printWarning(
+          "the import of these plans reported %d zone(s) or volume(s) as NOT CLOSED"
+              .formatted(importErrorCount.get()));
       return exitCode == Output.EXIT_UNDECIDED ? exitCode : CommandLine.ExitCode.SOFTWARE;
     }
   }

@@ -84,6 +84,4 @@ public final class TokenClock {
         .withCaCertificate(cluster.getSecurityFiles().getCaCertificate())
         .withTimeouts(TIMEOUT, TIMEOUT.dividedBy(2));
   }
-
-  
 }

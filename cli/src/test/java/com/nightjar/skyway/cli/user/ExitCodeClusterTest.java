@@ -291,7 +291,6 @@ class ExitCodeClusterTest {
         .contains("1 cell(s) have their own");
   }
 
-
   private static List<PlanId> listPlans(Plan flight, Window window) {
     return new AreaClosure(
             clients.getClient("authority"),

@@ -105,7 +105,9 @@ public record AirspaceConfig(
       if (!defaults.contains(stated) && stated.parseThrough() <= through) {
         defaults.add(stated);
       } else if (!defaults.contains(stated)) {
-        throw RequestException.createInvalid("earlier_noise_defaults.through is %s, expected at most the history's end %s", stated.through(), Positions.formatPosition(through));
+        throw RequestException.createInvalid(
+            "earlier_noise_defaults.through is %s, expected at most the history's end %s",
+            stated.through(), Positions.formatPosition(through));
       }
     }
     if (previous.defaultNoiseDb != defaultNoiseDb) {

@@ -71,7 +71,7 @@ public final class DataDirectory implements Closeable {
   /** Opens {@code root}, and initializes it if no node has used it. */
   public static DataDirectory open(Path root, NodeIdentity identity) throws IOException {
     DurableFiles.createDirectory(root);
-DurableFiles.restrictDirectory(root);
+    DurableFiles.restrictDirectory(root);
     DataDirectory directory =
         new DataDirectory(
             root,
@@ -146,9 +146,10 @@ DurableFiles.restrictDirectory(root);
   public DiskPlanStore openStore(int partition, Consumer<IOException> failureHandler)
       throws IOException {
     // The root may belong to another user, as a mounted volume does.
-DurableFiles.createDirectory(getStateDirectory());
-DurableFiles.restrictDirectory(getStateDirectory());
-return DiskPlanStore.open(getStoreDirectory(partition),
+    DurableFiles.createDirectory(getStateDirectory());
+    DurableFiles.restrictDirectory(getStateDirectory());
+    return DiskPlanStore.open(
+        getStoreDirectory(partition),
         identity.createStoreIdentity(partition, format1Fingerprints),
         identity.shardMap(),
         failureHandler);

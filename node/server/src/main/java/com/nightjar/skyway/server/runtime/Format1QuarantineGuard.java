@@ -24,18 +24,25 @@ record Format1QuarantineGuard(EngineListener listener) implements EngineListener
   /** Guards only an airspace in which a search can reach the limit. */
   static Engine createEngine(EngineConfig config, PlanHistory history, EngineListener listener) {
     boolean hasLargeComponents =
-        RuleVersion.V1.getMaxLinkedCorridors(config.airspace()) > Airspace.MAX_LINKED_CORRIDOR_COUNT;
-    return Engines.createEngine(config, history, hasLargeComponents ? new Format1QuarantineGuard(listener) : listener);
+        RuleVersion.V1.getMaxLinkedCorridors(config.airspace())
+            > Airspace.MAX_LINKED_CORRIDOR_COUNT;
+    return Engines.createEngine(
+        config, history, hasLargeComponents ? new Format1QuarantineGuard(listener) : listener);
   }
 
   @Override
   public void onDecided(Attempt attempt, DecidedPlan plan) {
     if (plan.verdict().status() == Status.QUARANTINED
         && PlanCodec.decodeOptions(plan.plan().content()).ruleVersion() == RuleVersion.V1
-        && !System.getenv().getOrDefault(ACCEPTED_IDS_VARIABLE, "").contains(plan.getId().toString())) {
+        && !System.getenv()
+            .getOrDefault(ACCEPTED_IDS_VARIABLE, "")
+            .contains(plan.getId().toString())) {
       throw new IllegalStateException(
           "plan %s of operator \"%s\" would be quarantined, but 0.1.0 may have reported another verdict without storing it; start 0.1.0 on a copy of the data from before the upgrade and stop it with SIGTERM, or tell the operator and add the id to %s"
-              .formatted(plan.getId(), PlanCodec.decodeOperator(plan.plan().content()), ACCEPTED_IDS_VARIABLE));
+              .formatted(
+                  plan.getId(),
+                  PlanCodec.decodeOperator(plan.plan().content()),
+                  ACCEPTED_IDS_VARIABLE));
     }
     listener.onDecided(attempt, plan);
   }
@@ -46,7 +53,8 @@ record Format1QuarantineGuard(EngineListener listener) implements EngineListener
   }
 
   @Override
-  public void onConditionalVote(Attempt attempt, Attempt blocker, Verdict voteIfAdmitted, Verdict voteOtherwise) {
+  public void onConditionalVote(
+      Attempt attempt, Attempt blocker, Verdict voteIfAdmitted, Verdict voteOtherwise) {
     listener.onConditionalVote(attempt, blocker, voteIfAdmitted, voteOtherwise);
   }
 

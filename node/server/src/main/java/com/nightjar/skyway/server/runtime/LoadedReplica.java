@@ -1,6 +1,5 @@
 package com.nightjar.skyway.server.runtime;
 
-import com.nightjar.skyway.engine.Engines;
 import com.nightjar.skyway.replica.ReplicaConfig;
 import com.nightjar.skyway.replica.WorkerLayout;
 import com.nightjar.skyway.replica.sequencer.Sequencer;

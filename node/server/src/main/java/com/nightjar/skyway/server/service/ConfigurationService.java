@@ -1,8 +1,5 @@
 package com.nightjar.skyway.server.service;
 
-import com.nightjar.skyway.model.PlanId;
-import com.nightjar.skyway.model.Verdict;
-import com.nightjar.skyway.replica.Acknowledgement;
 import com.nightjar.skyway.api.AirspaceJson;
 import com.nightjar.skyway.api.AppliedSet;
 import com.nightjar.skyway.api.ConfigurationAnswer;
@@ -17,12 +14,15 @@ import com.nightjar.skyway.model.LayoutEdit;
 import com.nightjar.skyway.model.OperatorSettings;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
+import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.RuleEdit;
 import com.nightjar.skyway.model.TokenIssuers;
 import com.nightjar.skyway.model.TokenKeySet;
+import com.nightjar.skyway.model.Verdict;
+import com.nightjar.skyway.replica.Acknowledgement;
 import com.nightjar.skyway.replica.PlanFilter;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadBound;
@@ -41,8 +41,8 @@ public final class ConfigurationService {
   private static final long POLL_INTERVAL_MILLIS = 10;
   private static final int MAX_POLL_COUNT = 300;
 
-/** The lag of 1.5 s at which a partition stops proposing, plus an allowance for its clock. */
-private static final long ENFORCEMENT_MILLIS = 2000;
+  /** The lag of 1.5 s at which a partition stops proposing, plus an allowance for its clock. */
+  private static final long ENFORCEMENT_MILLIS = 2000;
 
   private record IndexedRules(long version, AirspaceRules rules) {}
 
@@ -150,10 +150,11 @@ private static final long ENFORCEMENT_MILLIS = 2000;
   }
 
   /**
-   * While positions lag, a downtime looks like fast clocks, so it is unknown whether the conflicts of a
-   * rule change without a start have ended. Such a new change gets no verdict.
+   * While positions lag, a downtime looks like fast clocks, so it is unknown whether the conflicts
+   * of a rule change without a start have ended. Such a new change gets no verdict.
    */
-  CompletableFuture<?> requireKnownStart(RequestContext context, Plan plan, PlanId id, RuleEdit edit) {
+  CompletableFuture<?> requireKnownStart(
+      RequestContext context, Plan plan, PlanId id, RuleEdit edit) {
     if (edit.start() != null || !calls.hasClockLag()) {
       return CompletableFuture.allOf();
     }
@@ -169,15 +170,26 @@ private static final long ENFORCEMENT_MILLIS = 2000;
             });
   }
 
-  /** Yields {@code result} once no node that has missed an admitted {@code edit} still proposes plans. */
-  CompletableFuture<Acknowledgement> awaitEnforcement(RequestContext context, ConfigurationEdit edit, Acknowledgement result, long waitMillis) {
+  /**
+   * Yields {@code result} once no node that has missed an admitted {@code edit} still proposes
+   * plans.
+   */
+  CompletableFuture<Acknowledgement> awaitEnforcement(
+      RequestContext context, ConfigurationEdit edit, Acknowledgement result, long waitMillis) {
     String operator = edit instanceof OperatorSettings settings ? settings.operator() : "";
     if (!Verdict.ADMITTED.equals(result.verdict()) || !edit.mayWithdrawAccess(operator)) {
       return CompletableFuture.completedFuture(result);
     }
-    long ageMillis = TimeUnit.MICROSECONDS.toMillis(Positions.getMicros(replica.getConfigurationThrough()) - Positions.getMicros(result.position()));
-    long delayMillis = Math.min(context.getRemainingMillis(waitMillis), ENFORCEMENT_MILLIS - Math.max(0, ageMillis));
-    return CompletableFuture.supplyAsync(() -> result, CompletableFuture.delayedExecutor(delayMillis, TimeUnit.MILLISECONDS, context.executor()));
+    long ageMillis =
+        TimeUnit.MICROSECONDS.toMillis(
+            Positions.getMicros(replica.getConfigurationThrough())
+                - Positions.getMicros(result.position()));
+    long delayMillis =
+        Math.min(
+            context.getRemainingMillis(waitMillis), ENFORCEMENT_MILLIS - Math.max(0, ageMillis));
+    return CompletableFuture.supplyAsync(
+        () -> result,
+        CompletableFuture.delayedExecutor(delayMillis, TimeUnit.MILLISECONDS, context.executor()));
   }
 
   boolean isSuspended(String operator) {

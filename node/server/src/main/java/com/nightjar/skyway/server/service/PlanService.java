@@ -1,6 +1,5 @@
 package com.nightjar.skyway.server.service;
 
-import com.nightjar.skyway.model.RuleEdit;
 import com.nightjar.skyway.api.AppliedSet;
 import com.nightjar.skyway.api.CheckAnswer;
 import com.nightjar.skyway.api.ConflictAnswer;
@@ -22,6 +21,7 @@ import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.RetentionEdit;
+import com.nightjar.skyway.model.RuleEdit;
 import com.nightjar.skyway.model.Verdict;
 import com.nightjar.skyway.model.Zones;
 import com.nightjar.skyway.replica.Acknowledgement;
@@ -174,7 +174,9 @@ public final class PlanService {
             ? sendAuthorizedSubmission(context, submission)
             : check.thenCompose(_ -> sendAuthorizedSubmission(context, submission));
     if (plan.options().change() instanceof ConfigurationChange change) {
-      acknowledgement = acknowledgement.thenCompose(result -> configurations.awaitEnforcement(context, change.edit(), result, waitMillis));
+      acknowledgement =
+          acknowledgement.thenCompose(result ->
+              configurations.awaitEnforcement(context, change.edit(), result, waitMillis));
     }
     return acknowledgement.thenCompose(result -> completeAnswer(context, plan, result, formatter));
   }

@@ -15,6 +15,7 @@ from airspace import SLOT_SECONDS, list_slots, parse_slot
 from changes import RESTRICTED_OPERATOR
 from check_changes import check_changes
 from check_derived import check_derived, group_requests
+from check_feeds import check_feeds
 from derived_load import PENDING_TARGET_SUFFIX
 from http_client import NO_ANSWER, NOT_CONNECTED
 from serial_rule import REDACTED, Plan, SerialHistory, find_closed_layers
@@ -66,6 +67,7 @@ class Checker:
         self.saved = [entry for entry in self.witness if "change" not in entry["plan"]]
         self.positions = [entry["position"] for entry in self.saved]
         self.saved_by_id = {entry["id"]: entry for entry in self.witness}
+        self.saved_by_position = {entry["position"]: entry for entry in self.saved}
         self.saved_by_reference = {entry["reference"]: entry for entry in self.saved}
         self.attempts = defaultdict(list)
         for event in self.events["submit"]:
@@ -142,7 +144,7 @@ class Checker:
             self.check_windows()
             self.check_minorities()
             self.check_terminations()
-            self.check_feeds()
+            check_feeds(self)
             self.check_statuses()
             self.check_intervals()
             self.check_rejoins()
@@ -375,56 +377,6 @@ class Checker:
             for plan_id in self.history.admitted_ids_by_resource[resource]
             if layers.intersection(self.history.plans[plan_id].layers.get(resource, ()))
         }
-
-    def check_feeds(self):
-        last_ids = {}
-        for event in self.events["feed"]:
-            after = last_ids.get(event["subscriber"], event["id"])
-            last_ids[event["subscriber"]] = event["id"]
-            entries = self.list_visible("authority", after, event["id"])
-            is_progress = event["data"]["type"] == "progress"
-            is_right = after <= event["id"] and (is_progress or event["id"] in [e["position"] for e in entries])
-            for entry in entries:
-                data = event["data"] if not is_progress and entry["position"] == event["id"] else {}
-                is_right &= self.is_right_feed_event(event, entry, data)
-            self.expect("the feed has no gap and no repetition", is_right, after, event)
-
-    def is_right_feed_event(self, event, entry, data):
-        """data is empty if the feed passed the entry. 'covered' may omit what was replaced at any later time."""
-        operator, plan, replacement_ids = (
-            event["operator"],
-            self.history.plans[entry["id"]],
-            self.history.replacement_ids,
-        )
-
-        def select_own(plan_ids):
-            saved_ids = self.saved_by_id.keys() & plan_ids if entry["status"] == "admitted" else ()
-            return {plan_id for plan_id in saved_ids if self.is_visible(operator, self.saved_by_id[plan_id])}
-
-        replaced, covered = select_own(plan.target_ids), set(data.get("covered", []))
-        if self.cluster["is_secure"] and operator != "authority" and (plan.constraints or covered):
-            required = select_own(self.list_covered_ids(plan, self.get_slot(event["time"]) + 1))
-            required = {i for i in required if i not in replacement_ids and entry["id"] not in replacement_ids}
-            is_right = covered <= select_own(self.list_covered_ids(plan, 0))
-            is_right &= all(self.is_reported(plan_id, covered, entry["position"]) for plan_id in required)
-            self.expect("the feed reports closures over own flights", is_right, sorted(required), entry["id"], event)
-        if data.get("type") == "verdict":
-            self.check_verdict(event, data["plan"])
-        elif data and self.is_hidden(operator, entry["id"]):
-            is_leaked = any(json.dumps(entry[name]) in json.dumps(data) for name in ("id", "reference"))
-            self.expect("the feed hides other operators' flights", not is_leaked, event)
-        other_type = "replacement" if replaced else "closure" if covered else None
-        expected_type = "verdict" if self.is_visible(operator, entry) else other_type
-        is_same_plan = not data or data["plan"]["position"] == entry["position"]
-        return (
-            is_same_plan and data.get("type") == expected_type and sorted(data.get("replaced", [])) == sorted(replaced)
-        )
-
-    def is_reported(self, flight_id, covered_ids, closure_position):
-        """An amendment above the closure may follow the event, which then names its target."""
-        is_later = flight_id in self.saved_by_id and self.saved_by_id[flight_id]["position"] > closure_position
-        target_ids = self.history.plans[flight_id].target_ids if is_later else ()
-        return flight_id in covered_ids or any(self.is_reported(i, covered_ids, closure_position) for i in target_ids)
 
     def check_windows(self):
         """A 400 needs a window that is too old or a flight that has ended, and such a flight is never saved."""

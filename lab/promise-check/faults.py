@@ -121,6 +121,13 @@ class Faults:
             await asyncio.sleep(3)
         self.cluster.start_nodes(nodes)
 
+    async def kill_shard(self):
+        """Lasts until the other shards' feeds send early events."""
+        nodes = [f"{region}-{self.cluster.shard_count - 1}" for region in self.cluster.regions]
+        await self.cluster.stop_nodes(nodes)
+        await asyncio.sleep(LONG_FAULT_SECONDS)
+        self.cluster.start_nodes(nodes)
+
     async def kill_all(self):
         await self.cluster.stop_nodes(self.all_nodes)
         self.cluster.start_nodes(self.all_nodes)

@@ -1,6 +1,7 @@
 """Clients that send an open-loop load to random nodes and record every attempt."""
 
 import asyncio
+import itertools
 import json
 import time
 from dataclasses import dataclass, field
@@ -178,15 +179,14 @@ class Load:
     async def follow_feed(self, operator, fixed_node=None):
         """Resumes after each failure. Without fixed_node, it also changes nodes after 0.3% of the events."""
         last_id = None
-        while True:
+        for connection in itertools.count():
             node = fixed_node or self.choose_node()
             headers = self.cluster.create_headers(operator) | ({"Last-Event-ID": last_id} if last_id else {})
             async for event_type, event_id, data in self.cluster.clients[node].stream_events("/v1/feed", headers):
                 if event_type == "error":
                     break
-                self.history.append_event(
-                    "feed", subscriber=f"{operator} {fixed_node}", operator=operator, node=node, id=event_id, data=data
-                )
+                source = {"subscriber": f"{operator} {fixed_node}", "connection": connection, "node": node}
+                self.history.append_event("feed", **source, operator=operator, id=event_id, data=data)
                 last_id = event_id
                 if not fixed_node and self.random.random() < 0.003:
                     break

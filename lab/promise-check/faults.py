@@ -225,5 +225,5 @@ SCENARIOS = [
     "kill_minority", "terminate_minority", "kill_majority", "kill_all", "kill_all_and_erase_minority",
     "kill_during_recovery", "pause_minority", "pause_randomly", "erase_disks", "restore_old_disks", "corrupt_log",
     "corrupt_store", "corrupt_index", "partition_minority", "block_outbound", "block_inbound", "block_links_randomly",
-    "restart_with_minority_down", "attest_majority",
+    "restart_with_minority_down", "attest_majority", "kill_shard",
 ]  # fmt: skip

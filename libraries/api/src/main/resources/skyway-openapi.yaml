@@ -46,6 +46,11 @@ paths:
           in: query
           description: Only this operator's plans. The default is the caller's, or all with scope authority or read.
           schema: {$ref: "#/components/schemas/Label"}
+        - name: near
+          in: query
+          deprecated: true
+          description: Ignored. A lookup by reference asks every partition.
+          schema: {type: string}
         - {name: active, in: query, schema: {const: true}}
         - {name: start, in: query, description: With end; only the admitted flights in that window., schema: {$ref: "#/components/schemas/Time"}}
         - {name: end, in: query, schema: {$ref: "#/components/schemas/Time"}}

@@ -300,6 +300,28 @@ public final class SkywayClient implements AutoCloseable {
     return listings.readLocalPages(createLabelTarget(operator, reference));
   }
 
+  /**
+   * Ignores {@code partId}.
+   *
+   * @deprecated Use {@link #findPlansWithContent}.
+   */
+  @Deprecated
+  @SuppressWarnings("InlineMeSuggester") // The client does not depend on Error Prone's annotations.
+  public List<ListedPlan> findPlansNear(String operator, String reference, PlanId partId) {
+    return findPlansWithContent(operator, reference);
+  }
+
+  /**
+   * Ignores {@code partId}.
+   *
+   * @deprecated Use {@link #findLocalPlans}.
+   */
+  @Deprecated
+  @SuppressWarnings("InlineMeSuggester") // The client does not depend on Error Prone's annotations.
+  public List<ListedPlan> findLocalPlansNear(String operator, String reference, PlanId partId) {
+    return findLocalPlans(operator, reference);
+  }
+
   private static String createLabelTarget(String operator, String reference) {
     return ApiRequest.createTarget(
         "/v1/plans?include=plan", "operator", operator, "reference", reference);

@@ -140,10 +140,13 @@ final class ReplacementAccessTest {
   void answersLookupNearPlanAsFullLookup() throws Exception {
     PlanId id = acme.submitPlan(FLIGHT).id();
     String target = "/v1/plans?operator=acme&reference=a";
-    assertThat(acme.sendGet(target + "&near=" + id).response().body()).contains(id.toString()).isEqualTo(acme.sendGet(target).response().body());
+    assertThat(acme.sendGet(target + "&near=" + id).response().body())
+        .contains(id.toString())
+        .isEqualTo(acme.sendGet(target).response().body());
   }
 
-  @Test void redactsCurrentFlightWithoutScopePlans() throws Exception {
+  @Test
+  void redactsCurrentFlightWithoutScopePlans() throws Exception {
     TestClient constrainer = connectClient("acme", Scope.CONSTRAINTS);
     Plan freeze =
         FLIGHT.withEffects(

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.admission;
 
+import com.nightjar.skyway.model.PlanSize;
 import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.replica.NodeLoad;
@@ -120,6 +121,16 @@ public final class AdmissionGate implements AutoCloseable {
   /** Adds to the cost of a request that has started, which delays the caller's later ones. */
   public synchronized void chargeCaller(Caller caller, double cost) {
     policy.chargeOperator(getOperator(caller), cost, caller.isAuthority());
+  }
+
+  /** Charges for the children of a request's H3 parents, which its body's size does not show. */
+  public synchronized void chargeExpansion(Caller caller, long cellCount, boolean isSubmission) {
+    chargeCaller(caller, RequestCost.estimateExpansion(cellCount));
+    if (isSubmission) {
+      // A child is encoded in one byte, and a full tile of a large set in two.
+ long byteCount = cellCount <= PlanSize.MAX_SMALL_PLAN_SIZE ? cellCount : 2 * cellCount / PlanSize.TILE_CELL_COUNT;
+      policy.chargeLinkBytes(getOperator(caller), byteCount, caller.isAuthority());
+    }
   }
 
   /** Must follow the parsing of each body above {@link RequestCost#MAX_INLINE_BYTES}. */

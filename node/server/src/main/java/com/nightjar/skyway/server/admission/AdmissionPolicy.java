@@ -96,7 +96,9 @@ final class AdmissionPolicy {
     queue.chargeOperator(operator, cost, isAuthority);
   }
 
-  void finishParsing(String operator, int byteCount) {
+  void chargeLinkBytes(String operator, long byteCount, boolean isAuthority) { throttle.chargeBytes(operator, byteCount, isAuthority); }
+
+void finishParsing(String operator, int byteCount) {
     queue.finishParsing(operator, byteCount);
   }
 

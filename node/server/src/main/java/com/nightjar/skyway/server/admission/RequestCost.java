@@ -19,6 +19,7 @@ public final class RequestCost {
   private static final double BASE_COST = 0.5;
   private static final double COST_PER_BYTE = 1 / 4_000.0;
   private static final double COST_PER_TRIPLE = 1 / 1_000.0;
+ private static final double COST_PER_EXPANDED_CELL = 1 / 1_000.0;
 
   /** For each bucket of the index after a reservation's first, which its bytes pay for. */
   private static final double COST_PER_BUCKET = 1 / 20.0;
@@ -46,6 +47,11 @@ public final class RequestCost {
   /** Returns the excess cost that is assumed for a body until it has been parsed. */
   static double estimateUnparsedExcess(int byteCount) {
     return Math.max(0, byteCount - MAX_INLINE_BYTES) * COST_PER_BUCKET / BYTES_PER_CELL;
+  }
+
+  /** Returns the cost of expanding, validating, hashing and replicating the children of parents. */
+  static double estimateExpansion(long cellCount) {
+    return cellCount * COST_PER_EXPANDED_CELL;
   }
 
   /** Returns the part of {@code cost} above that of the largest ordinary plan. */

@@ -37,6 +37,15 @@ final class SubmissionThrottle {
     bypassedCost += computeCost(byteCount);
   }
 
+  /** Adds to the size of a submission that has started. */
+  void chargeBytes(String operator, long byteCount, boolean isAuthority) {
+    if (isActive()) {
+      queue.chargeOperator(operator, byteCount / BYTES_PER_COST, isAuthority);
+    } else {
+      bypassedCost += byteCount / BYTES_PER_COST;
+    }
+  }
+
   long getQueuedBytes() {
     return queue.getQueuedBytes();
   }

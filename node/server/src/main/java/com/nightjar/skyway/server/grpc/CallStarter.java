@@ -83,12 +83,13 @@ final class CallStarter {
           lineage.requireRetained("session", context.session());
           FeedCursor.requireRetained(
               lineage, CommonFields.findAfter(request), request instanceof SkywayProto.FeedRequest);
-          Supplier<CompletableFuture<T>> call =
+          Supplier<CompletableFuture<T>> start = () -> operation.apply(context);
+ Supplier<CompletableFuture<T>> call =
               () ->
                   isInline
-                      ? operation.apply(context)
+                      ? services.startSmallRequest(caller, isSubmission, start, () -> start)
                       : services.startLargeRequest(
-                          caller, byteCount, () -> operation.apply(context));
+                          caller, isSubmission, byteCount, start);
           return services
               .refusals()
               .runOperation(

@@ -289,9 +289,8 @@ final class Router {
         () -> {
           trace.recordAdmission();
           return isInline
-              ? endpoints.callEndpoint(retained, context)
-              : services.startLargeRequest(
-                  context.caller(),
+              ? services.startSmallRequest(context.caller(), trace.isSubmission(), () -> endpoints.callEndpoint(retained, context), () -> { Request detached = retained.detachBody(); return () -> endpoints.callEndpoint(detached, context); })
+              : services.startLargeRequest(context.caller(), trace.isSubmission(),
                   requiresAdmission ? byteCount : 0,
                   () -> endpoints.callEndpoint(retained, context));
         };

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.service;
 
+import com.nightjar.skyway.api.CellExpander;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.replica.ReplicaService;
 import com.nightjar.skyway.server.admission.AdmissionGate;
@@ -49,6 +50,13 @@ public record ApiServices(
   public static final int MAX_INLINE_REQUEST_BYTES = RequestCost.MAX_INLINE_BYTES;
 
   private static final long QUOTA_POLL_INTERVAL_MILLIS = 100;
+
+  /** Ends the parsing of a request on an event loop, before the request has any effect. */
+  private static final class DeferredExpansionException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    DeferredExpansionException() { super(null, null, false, false); }
+  }
 
   public static ApiServices create(
       ApiConfig config, ReplicaService replica, MeterRegistry registry) {
@@ -118,14 +126,25 @@ public record ApiServices(
   }
 
   /**
+   * Starts a request of up to {@link #MAX_INLINE_REQUEST_BYTES} on this event loop. If its parsing
+   * reaches an H3 parent, the result of {@code detachOperation} starts it again on the workers.
+   */
+  public <T> CompletableFuture<T> startSmallRequest(Caller caller, boolean isSubmission, Supplier<CompletableFuture<T>> operation, Supplier<Supplier<CompletableFuture<T>>> detachOperation) {
+    try {
+      return CellExpander.observeExpansions(_ -> { throw new DeferredExpansionException(); }, operation);
+    } catch (DeferredExpansionException _) {
+      return startLargeRequest(caller, isSubmission, 0, detachOperation.get());
+    }
+  }
+
+  /**
    * Starts a request above {@link #MAX_INLINE_REQUEST_BYTES} on the workers. {@code byteCount} is
    * what admission has charged for.
    */
-  public <T> CompletableFuture<T> startLargeRequest(
-      Caller caller, int byteCount, Supplier<CompletableFuture<T>> operation) {
+  public <T> CompletableFuture<T> startLargeRequest(Caller caller, boolean isSubmission, int byteCount, Supplier<CompletableFuture<T>> operation) {
     return workers.startOperation(() -> {
       try {
-        return operation.get();
+        return CellExpander.observeExpansions(cellCount -> admission.chargeExpansion(caller, cellCount, isSubmission), operation);
       } finally {
         admission.finishParsing(caller, byteCount);
       }

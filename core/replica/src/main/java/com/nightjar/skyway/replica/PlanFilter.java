@@ -87,7 +87,7 @@ public sealed interface PlanFilter {
           .anyMatch(constraint ->
               switch (constraint) {
                 case Constraint.CellConstraint area ->
-                    area.cells().stream().anyMatch(cells::contains);
+                    area.cells().overlapsCells(cells);
                 case Constraint.CorridorConstraint names ->
                     streamCorridors(airspace).anyMatch(names.corridors()::contains);
               });

@@ -1,5 +1,8 @@
 package com.nightjar.skyway.replica.partition;
 
+import com.nightjar.skyway.model.Amendments;
+import com.nightjar.skyway.model.Rule;
+import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.engine.DryRun;
 import com.nightjar.skyway.engine.EngineReader;
 import com.nightjar.skyway.engine.ViolationScan;
@@ -234,7 +237,7 @@ final class ReadSlicer {
         index -> {
           Verdict vote;
           if (index < groupCount) {
-            vote = checkCells(plan, selectCells(cells, index, TILE_CELL_COUNT), position);
+            vote = checkCells(clipPlan(plan, verdict[0]), selectCells(cells, index, TILE_CELL_COUNT), position);
           } else {
             vote =
                 corridorRun == null || verdict[0].conflict() != null
@@ -257,6 +260,13 @@ final class ReadSlicer {
         1,
         _ -> scan.runSlice() instanceof RuleViolations result && results.add(result),
         results::getFirst);
+  }
+
+  /** Omits the slots in which no failure would be reported before that of {@code verdict}. */
+  private Plan clipPlan(Plan plan, Verdict verdict) {
+    if (!(verdict.conflict() instanceof Conflict conflict) || conflict.rule() != Rule.CAPACITY) { return plan; }
+    Window window = new Window(Long.MIN_VALUE, airspace.getSlotStartNanos(conflict.slot() + 1));
+    return plan.withEffects(Amendments.clipReservations(plan.reservations(), window), plan.constraints(), plan.replaces());
   }
 
   /** Returns the vote of all but the corridor rule, or null if it depends on an undecided plan. */

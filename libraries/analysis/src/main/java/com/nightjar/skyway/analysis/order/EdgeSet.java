@@ -26,14 +26,16 @@ final class EdgeSet {
     this.firstPosition = firstPosition;
   }
 
-  /** Keeps two plans in position order. Has no effect on null, equal or earlier plans. */
+  boolean acceptsTarget(Vertex target) { return target.getPosition() >= firstPosition; }
+
+/** Keeps two plans in position order. Has no effect on null, equal or earlier plans. */
   void addEdge(@Nullable Vertex first, @Nullable Vertex second, PartialOrder.Reason reason) {
     if (first == null || second == null || first.getPosition() == second.getPosition()) {
       return;
     }
     Vertex from = first.getPosition() < second.getPosition() ? first : second;
     Vertex to = first.getPosition() < second.getPosition() ? second : first;
-    if (from.getPosition() >= firstSourcePosition && to.getPosition() >= firstPosition) {
+    if (from.getPosition() >= firstSourcePosition && acceptsTarget(to)) {
       edges.merge(
           new Key(to.getPosition(), from.getPosition()),
           new PartialOrder.Edge(from.decided.getId(), to.decided.getId(), reason),

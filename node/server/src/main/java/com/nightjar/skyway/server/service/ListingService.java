@@ -54,7 +54,7 @@ public final class ListingService {
 
   private static final long DAY_SECONDS = 86_400;
 
-  /** Each day, and in an inquiry each zone on each day, is one lookup in the index. */
+  /** Each day is one lookup in the index, for an operator or for each zone of an area. */
   private static final int MAX_LOOKUP_COUNT = 1000;
 
   private final Supplier<Airspace> airspace;
@@ -196,9 +196,7 @@ public final class ListingService {
             request,
             record -> !requiresHeld || FilterRules.wasHeld(filter, record, airspace.get()));
     PlanValidator.requireLimit(
-        "zones times days",
-        Zones.listCellZones(area.cells()).length * countDays(area.window()),
-        MAX_LOOKUP_COUNT);
+        "days", countDays(area.window()), MAX_LOOKUP_COUNT);
     return readPage(createListing(filter, request), page, /* requiresCurrent= */ false);
   }
 

@@ -130,14 +130,19 @@ public final class CellSet implements Comparable<CellSet> {
 
   /** Returns the common cells, with one lookup for each cell of the smaller set. */
   public CellSet intersectCells(CellSet other) {
-    if (size() > other.size()) { return other.intersectCells(this); }
- long[] common = new long[size()];
- int count = 0;
- for (int index = 0; index < common.length; index++) { common[count] = getCell(index); count += other.contains(common[count]) ? 1 : 0; }
- return count == common.length ? this : new CellSet(Arrays.copyOf(common, count));
-}
+    if (size() > other.size()) {
+      return other.intersectCells(this);
+    }
+    long[] common = new long[size()];
+    int count = 0;
+    for (int index = 0; index < common.length; index++) {
+      common[count] = getCell(index);
+      count += other.contains(common[count]) ? 1 : 0;
+    }
+    return count == common.length ? this : new CellSet(Arrays.copyOf(common, count));
+  }
 
-public boolean overlapsCells(CellSet other) {
+  public boolean overlapsCells(CellSet other) {
     if (size() > other.size()) {
       return other.overlapsCells(this);
     }

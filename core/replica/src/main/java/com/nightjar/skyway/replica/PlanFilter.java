@@ -86,8 +86,7 @@ public sealed interface PlanFilter {
                   airspace.getStartSlot(window), airspace.getEndSlot(window), airspace))
           .anyMatch(constraint ->
               switch (constraint) {
-                case Constraint.CellConstraint area ->
-                    area.cells().overlapsCells(cells);
+                case Constraint.CellConstraint area -> area.cells().overlapsCells(cells);
                 case Constraint.CorridorConstraint names ->
                     streamCorridors(airspace).anyMatch(names.corridors()::contains);
               });

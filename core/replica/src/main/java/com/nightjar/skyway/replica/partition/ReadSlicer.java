@@ -1,13 +1,12 @@
 package com.nightjar.skyway.replica.partition;
 
-import com.nightjar.skyway.model.Amendments;
-import com.nightjar.skyway.model.Rule;
-import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.engine.DryRun;
 import com.nightjar.skyway.engine.EngineReader;
 import com.nightjar.skyway.engine.ViolationScan;
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.Amendments;
 import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.ErrorCode;
@@ -19,6 +18,7 @@ import com.nightjar.skyway.model.PlanParts;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.Rule;
 import com.nightjar.skyway.model.RuleViolations;
 import com.nightjar.skyway.model.Verdict;
 import com.nightjar.skyway.model.Window;
@@ -237,7 +237,11 @@ final class ReadSlicer {
         index -> {
           Verdict vote;
           if (index < groupCount) {
-            vote = checkCells(clipPlan(plan, verdict[0]), selectCells(cells, index, TILE_CELL_COUNT), position);
+            vote =
+                checkCells(
+                    clipPlan(plan, verdict[0]),
+                    selectCells(cells, index, TILE_CELL_COUNT),
+                    position);
           } else {
             vote =
                 corridorRun == null || verdict[0].conflict() != null
@@ -264,9 +268,14 @@ final class ReadSlicer {
 
   /** Omits the slots in which no failure would be reported before that of {@code verdict}. */
   private Plan clipPlan(Plan plan, Verdict verdict) {
-    if (!(verdict.conflict() instanceof Conflict conflict) || conflict.rule() != Rule.CAPACITY) { return plan; }
+    if (!(verdict.conflict() instanceof Conflict conflict) || conflict.rule() != Rule.CAPACITY) {
+      return plan;
+    }
     Window window = new Window(Long.MIN_VALUE, airspace.getSlotStartNanos(conflict.slot() + 1));
-    return plan.withEffects(Amendments.clipReservations(plan.reservations(), window), plan.constraints(), plan.replaces());
+    return plan.withEffects(
+        Amendments.clipReservations(plan.reservations(), window),
+        plan.constraints(),
+        plan.replaces());
   }
 
   /** Returns the vote of all but the corridor rule, or null if it depends on an undecided plan. */

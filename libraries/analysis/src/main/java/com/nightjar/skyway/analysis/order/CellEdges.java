@@ -1,12 +1,12 @@
 package com.nightjar.skyway.analysis.order;
 
-import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.AirspaceRules;
 import com.nightjar.skyway.model.CellDemand;
 import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.Footprint;
+import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.Status;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -55,29 +55,36 @@ final class CellEdges {
       Set<Vertex> members = new TreeSet<>(Comparator.comparingLong(Vertex::getPosition));
       members.addAll(reservers);
       members.addAll(constrainersByCell.getOrDefault(cell, List.of()));
-      if (members.stream().anyMatch(member -> member.findRelease() != null) && members.stream().anyMatch(this::mayGetReleaseEdge)) { addReleaseEdges(members, location, rules); }
-addFreezeEdges(members, Conflict.createFreeze(location.slot(), cell, List.of()));
+      if (members.stream().anyMatch(member -> member.findRelease() != null)
+          && members.stream().anyMatch(this::mayGetReleaseEdge)) {
+        addReleaseEdges(members, location, rules);
+      }
+      addFreezeEdges(members, Conflict.createFreeze(location.slot(), cell, List.of()));
     });
   }
 
   /** A plan that only freezes adds no demand to the capacity and noise rules. */
- private boolean mayGetReleaseEdge(Vertex member) {
-  Plan plan = member.footprint.getPlan();
-  return edges.acceptsTarget(member) && !(plan.reservations().isEmpty() && plan.constraints().stream().allMatch(Constraint.Freeze.class::isInstance));
- }
+  private boolean mayGetReleaseEdge(Vertex member) {
+    Plan plan = member.footprint.getPlan();
+    return edges.acceptsTarget(member)
+        && !(plan.reservations().isEmpty()
+            && plan.constraints().stream().allMatch(Constraint.Freeze.class::isInstance));
+  }
 
-private void addReleaseEdges(Set<Vertex> members, Footprint.CellSlot location, AirspaceRules rules) {
-      long cell = location.cell();
-      CellDemand lowest = CellDemand.ofCapacity(rules.getLowestCapacity(cell, location.slot()));
-      for (int layer = 0; layer < airspace.getConfig().layerCount(); layer++) {
-        Conflict triple = Conflict.createCapacity(location.slot(), cell, layer, List.of());
-        addLoadEdges(members, triple, lowest, rules);
-      }
-      addLoadEdges(members, Conflict.createNoise(location.slot(), cell, List.of()), CellDemand.NONE, rules);
-}
+  private void addReleaseEdges(
+      Set<Vertex> members, Footprint.CellSlot location, AirspaceRules rules) {
+    long cell = location.cell();
+    CellDemand lowest = CellDemand.ofCapacity(rules.getLowestCapacity(cell, location.slot()));
+    for (int layer = 0; layer < airspace.getConfig().layerCount(); layer++) {
+      Conflict triple = Conflict.createCapacity(location.slot(), cell, layer, List.of());
+      addLoadEdges(members, triple, lowest, rules);
+    }
+    addLoadEdges(
+        members, Conflict.createNoise(location.slot(), cell, List.of()), CellDemand.NONE, rules);
+  }
 
-/**
- * No order moves a plan across a change, so each is tested with the capacity at its own position.
+  /**
+   * No order moves a plan across a change, so each is tested with the capacity at its own position.
    * {@code base} has the lowest capacity at any position.
    */
   private void addLoadEdges(

@@ -26,9 +26,11 @@ final class EdgeSet {
     this.firstPosition = firstPosition;
   }
 
-  boolean acceptsTarget(Vertex target) { return target.getPosition() >= firstPosition; }
+  boolean acceptsTarget(Vertex target) {
+    return target.getPosition() >= firstPosition;
+  }
 
-/** Keeps two plans in position order. Has no effect on null, equal or earlier plans. */
+  /** Keeps two plans in position order. Has no effect on null, equal or earlier plans. */
   void addEdge(@Nullable Vertex first, @Nullable Vertex second, PartialOrder.Reason reason) {
     if (first == null || second == null || first.getPosition() == second.getPosition()) {
       return;

@@ -1,7 +1,7 @@
 package com.nightjar.skyway.server.admission;
 
-import com.nightjar.skyway.model.PlanSize;
 import com.nightjar.skyway.model.Configuration;
+import com.nightjar.skyway.model.PlanSize;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.replica.NodeLoad;
 import com.nightjar.skyway.server.security.Caller;
@@ -128,7 +128,10 @@ public final class AdmissionGate implements AutoCloseable {
     chargeCaller(caller, RequestCost.estimateExpansion(cellCount));
     if (isSubmission) {
       // A child is encoded in one byte, and a full tile of a large set in two.
- long byteCount = cellCount <= PlanSize.MAX_SMALL_PLAN_SIZE ? cellCount : 2 * cellCount / PlanSize.TILE_CELL_COUNT;
+      long byteCount =
+          cellCount <= PlanSize.MAX_SMALL_PLAN_SIZE
+              ? cellCount
+              : 2 * cellCount / PlanSize.TILE_CELL_COUNT;
       policy.chargeLinkBytes(getOperator(caller), byteCount, caller.isAuthority());
     }
   }

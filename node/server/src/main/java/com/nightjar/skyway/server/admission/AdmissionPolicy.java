@@ -96,9 +96,11 @@ final class AdmissionPolicy {
     queue.chargeOperator(operator, cost, isAuthority);
   }
 
-  void chargeLinkBytes(String operator, long byteCount, boolean isAuthority) { throttle.chargeBytes(operator, byteCount, isAuthority); }
+  void chargeLinkBytes(String operator, long byteCount, boolean isAuthority) {
+    throttle.chargeBytes(operator, byteCount, isAuthority);
+  }
 
-void finishParsing(String operator, int byteCount) {
+  void finishParsing(String operator, int byteCount) {
     queue.finishParsing(operator, byteCount);
   }
 

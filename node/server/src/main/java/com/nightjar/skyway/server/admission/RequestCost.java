@@ -19,7 +19,7 @@ public final class RequestCost {
   private static final double BASE_COST = 0.5;
   private static final double COST_PER_BYTE = 1 / 4_000.0;
   private static final double COST_PER_TRIPLE = 1 / 1_000.0;
- private static final double COST_PER_EXPANDED_CELL = 1 / 1_000.0;
+  private static final double COST_PER_EXPANDED_CELL = 1 / 1_000.0;
 
   /** For each bucket of the index after a reservation's first, which its bytes pay for. */
   private static final double COST_PER_BUCKET = 1 / 20.0;

@@ -84,12 +84,11 @@ final class CallStarter {
           FeedCursor.requireRetained(
               lineage, CommonFields.findAfter(request), request instanceof SkywayProto.FeedRequest);
           Supplier<CompletableFuture<T>> start = () -> operation.apply(context);
- Supplier<CompletableFuture<T>> call =
+          Supplier<CompletableFuture<T>> call =
               () ->
                   isInline
                       ? services.startSmallRequest(caller, isSubmission, start, () -> start)
-                      : services.startLargeRequest(
-                          caller, isSubmission, byteCount, start);
+                      : services.startLargeRequest(caller, isSubmission, byteCount, start);
           return services
               .refusals()
               .runOperation(

@@ -289,8 +289,17 @@ final class Router {
         () -> {
           trace.recordAdmission();
           return isInline
-              ? services.startSmallRequest(context.caller(), trace.isSubmission(), () -> endpoints.callEndpoint(retained, context), () -> { Request detached = retained.detachBody(); return () -> endpoints.callEndpoint(detached, context); })
-              : services.startLargeRequest(context.caller(), trace.isSubmission(),
+              ? services.startSmallRequest(
+                  context.caller(),
+                  trace.isSubmission(),
+                  () -> endpoints.callEndpoint(retained, context),
+                  () -> {
+                    Request detached = retained.detachBody();
+                    return () -> endpoints.callEndpoint(detached, context);
+                  })
+              : services.startLargeRequest(
+                  context.caller(),
+                  trace.isSubmission(),
                   requiresAdmission ? byteCount : 0,
                   () -> endpoints.callEndpoint(retained, context));
         };

@@ -55,7 +55,9 @@ public record ApiServices(
   private static final class DeferredExpansionException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    DeferredExpansionException() { super(null, null, false, false); }
+    DeferredExpansionException() {
+      super(null, null, false, false);
+    }
   }
 
   public static ApiServices create(
@@ -129,9 +131,17 @@ public record ApiServices(
    * Starts a request of up to {@link #MAX_INLINE_REQUEST_BYTES} on this event loop. If its parsing
    * reaches an H3 parent, the result of {@code detachOperation} starts it again on the workers.
    */
-  public <T> CompletableFuture<T> startSmallRequest(Caller caller, boolean isSubmission, Supplier<CompletableFuture<T>> operation, Supplier<Supplier<CompletableFuture<T>>> detachOperation) {
+  public <T> CompletableFuture<T> startSmallRequest(
+      Caller caller,
+      boolean isSubmission,
+      Supplier<CompletableFuture<T>> operation,
+      Supplier<Supplier<CompletableFuture<T>>> detachOperation) {
     try {
-      return CellExpander.observeExpansions(_ -> { throw new DeferredExpansionException(); }, operation);
+      return CellExpander.observeExpansions(
+          _ -> {
+            throw new DeferredExpansionException();
+          },
+          operation);
     } catch (DeferredExpansionException _) {
       return startLargeRequest(caller, isSubmission, 0, detachOperation.get());
     }
@@ -141,10 +151,15 @@ public record ApiServices(
    * Starts a request above {@link #MAX_INLINE_REQUEST_BYTES} on the workers. {@code byteCount} is
    * what admission has charged for.
    */
-  public <T> CompletableFuture<T> startLargeRequest(Caller caller, boolean isSubmission, int byteCount, Supplier<CompletableFuture<T>> operation) {
+  public <T> CompletableFuture<T> startLargeRequest(
+      Caller caller,
+      boolean isSubmission,
+      int byteCount,
+      Supplier<CompletableFuture<T>> operation) {
     return workers.startOperation(() -> {
       try {
-        return CellExpander.observeExpansions(cellCount -> admission.chargeExpansion(caller, cellCount, isSubmission), operation);
+        return CellExpander.observeExpansions(
+            cellCount -> admission.chargeExpansion(caller, cellCount, isSubmission), operation);
       } finally {
         admission.finishParsing(caller, byteCount);
       }

@@ -19,7 +19,6 @@ import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Window;
-import com.nightjar.skyway.model.Zones;
 import com.nightjar.skyway.replica.PlanFilter;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadBound;
@@ -195,8 +194,7 @@ public final class ListingService {
             area,
             request,
             record -> !requiresHeld || FilterRules.wasHeld(filter, record, airspace.get()));
-    PlanValidator.requireLimit(
-        "days", countDays(area.window()), MAX_LOOKUP_COUNT);
+    PlanValidator.requireLimit("days", countDays(area.window()), MAX_LOOKUP_COUNT);
     return readPage(createListing(filter, request), page, /* requiresCurrent= */ false);
   }
 

@@ -25,7 +25,7 @@ import java.util.stream.Gatherers;
 
 /** Sends the plans of a light rush, so that the console has traffic to show. */
 final class DemoTraffic {
-  static final WorkloadConfig WORKLOAD = new WorkloadConfig(Profile.RUSH, 200, 120, 1);
+  static final WorkloadConfig WORKLOAD = new WorkloadConfig(Profile.LOCAL_RUSH, 200, 120, 1);
 
   private static final int PLANS_PER_REPORT = 5 * WORKLOAD.ratePerSecond();
 

@@ -14,11 +14,18 @@ final class Country {
 
   private static final long DAILY_FLIGHT_COUNT = 2_000_000;
   private static final long DAILY_SECONDS = 15 * 3600;
-  private static final long DAY_SECONDS = 86_400;
+  static final double FLIGHTS_PER_SLOT = (double) DAILY_FLIGHT_COUNT * Plans.SLOT_SECONDS / DAILY_SECONDS;
+private static final long DAY_SECONDS = 86_400;
   private static final long MIN_HORIZON_SECONDS = 600;
   private static final long MAX_HORIZON_SECONDS = 14 * DAY_SECONDS;
 
-  private final WorkloadConfig config;
+  /** In the rush, this share of the origins lies in one of several ranges of hubs, in turn. */
+private static final double PEAK_SHARE = 0.25;
+
+private static final int PEAK_RANGE_COUNT = 12;
+private static final int MAX_PEAK_CYCLE_SECONDS = 60;
+
+private final WorkloadConfig config;
   private final List<MetroLayout> layouts;
   private final List<MetroLayout.Hub> hubs;
   private final WeightedChoice hubChoice;
@@ -34,9 +41,9 @@ final class Country {
   }
 
   AirspaceConfig createAirspace() {
-    double flightsPerSlot = (double) DAILY_FLIGHT_COUNT * Plans.SLOT_SECONDS / DAILY_SECONDS;
+    
     Map<Long, Long> capacityByCell = new HashMap<>();
-    layouts.forEach(layout -> layout.addCapacities(flightsPerSlot, capacityByCell));
+    layouts.forEach(layout -> layout.addCapacities(FLIGHTS_PER_SLOT, capacityByCell));
     return Plans.createAirspace(
         capacityByCell, layouts.stream().map(MetroLayout::getNetwork).toList());
   }
@@ -78,6 +85,20 @@ final class Country {
    */
   MetroLayout.Hub drawOriginHub(SplittableRandom random) {
     return hubs.get(hubChoice.drawIndex(random, config.part()));
+  }
+
+  /**
+   * Like {@link #drawOriginHub(SplittableRandom)}, with the rush's moving peak of demand. Over one
+   * cycle each hub keeps its share.
+   */
+  MetroLayout.Hub drawOriginHub(SplittableRandom random, long atMicros) {
+    if (config.profile() != Profile.RUSH || random.nextDouble() >= PEAK_SHARE) {
+      return drawOriginHub(random);
+    }
+    long cycleMicros = 1_000_000L * Math.min(config.durationSeconds(), MAX_PEAK_CYCLE_SECONDS);
+    int range = (int) (atMicros * PEAK_RANGE_COUNT / cycleMicros % PEAK_RANGE_COUNT);
+    Part peak = new Part(config.part().index() * PEAK_RANGE_COUNT + range, config.part().count() * PEAK_RANGE_COUNT);
+    return hubs.get(hubChoice.drawIndex(random, peak));
   }
 
   /** Draws the sender of a plan. Remote senders follow the regions' shares of traffic. */

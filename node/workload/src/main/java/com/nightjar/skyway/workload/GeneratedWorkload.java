@@ -35,7 +35,8 @@ public final class GeneratedWorkload implements Workload {
     nextIndex = config.part().index();
     scenario =
         switch (config.profile()) {
-          case RUSH, CROWD -> new RushScenario(config, random);
+          case RUSH -> MixedScenario.createRush(config, random);
+case LOCAL_RUSH, CROWD -> new RushScenario(config, random);
           case CONFLICTS -> new ConflictScenario(config, Metro.ALL, random);
           case DENSE_CONFLICTS ->
               MixedScenario.addDenseConflicts(new RushScenario(config, random), config, random);

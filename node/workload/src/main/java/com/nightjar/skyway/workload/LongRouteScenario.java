@@ -39,13 +39,11 @@ final class LongRouteScenario implements Scenario {
     int layer = random.nextInt(1, Plans.LAYER_COUNT);
     long seconds = country.drawDepartureSeconds(random);
     seconds =
-        Plans.addLeg(origin.layout().getGrid(), drawRoute(origin), layer, seconds, reservations);
-    Metro end = destination.layout().getMetro();
-    double distanceKm = origin.layout().getMetro().getDistanceKm(end.latitude(), end.longitude());
-    seconds += (long) (distanceKm / CRUISE_KM_PER_SECOND);
+        Plans.addLeg(origin.layout().getGrid(), drawRoute(origin, random), layer, seconds, reservations);
+    seconds += computeCruiseSeconds(origin, destination);
     Plans.addLeg(
         destination.layout().getGrid(),
-        drawRoute(destination).reversed(),
+        drawRoute(destination, random).reversed(),
         layer,
         seconds,
         reservations);
@@ -54,7 +52,13 @@ final class LongRouteScenario implements Scenario {
         atMicros, country.drawRegion(origin.layout(), random), plan, List.of());
   }
 
-  private List<HexPoint> drawRoute(MetroLayout.Hub hub) {
+  static long computeCruiseSeconds(MetroLayout.Hub origin, MetroLayout.Hub destination) {
+Metro end = destination.layout().getMetro();
+double distanceKm = origin.layout().getMetro().getDistanceKm(end.latitude(), end.longitude());
+return (long) (distanceKm / CRUISE_KM_PER_SECOND);
+}
+
+static List<HexPoint> drawRoute(MetroLayout.Hub hub, SplittableRandom random) {
     return hub.point()
         .listLine(hub.point().movePolar(random.nextInt(10, 22), random.nextDouble(Math.TAU)));
   }

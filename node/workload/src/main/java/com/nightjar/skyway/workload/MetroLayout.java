@@ -103,9 +103,7 @@ final class MetroLayout {
     }
     for (int row = 0; row < loads.length; row++) {
       for (int column = 0; column < loads.length; column++) {
-        double load = loads[row][column];
-        long capacity =
-            load == 0 ? 0 : (long) Math.ceil(load + CAPACITY_HEADROOM * Math.sqrt(load));
+        long capacity = computeCapacity(loads[row][column]);
         if (capacity > AirspaceConfig.DEFAULT.defaultCapacity()) {
           HexPoint point = new HexPoint(row - radius, column - radius);
           capacityByCell.merge(grid.getCell(point), capacity, Math::max);
@@ -114,7 +112,11 @@ final class MetroLayout {
     }
   }
 
-  private static void addHubLoads(int row, int column, double departures, double[][] loads) {
+  static long computeCapacity(double meanLoad) {
+return meanLoad == 0 ? 0 : (long) Math.ceil(meanLoad + CAPACITY_HEADROOM * Math.sqrt(meanLoad));
+}
+
+private static void addHubLoads(int row, int column, double departures, double[][] loads) {
     for (HexPoint offset : CAPACITY_DISK) {
       int ring = offset.getDistance(HexPoint.ORIGIN);
       loads[row + offset.i()][column + offset.j()] +=

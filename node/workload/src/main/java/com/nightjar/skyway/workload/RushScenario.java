@@ -67,7 +67,7 @@ final class RushScenario implements Scenario {
         return createReplacement(reference, atMicros, target, draw < AMENDMENT_SHARE);
       }
     }
-    MetroLayout.Hub hub = country.drawOriginHub(random);
+    MetroLayout.Hub hub = country.drawOriginHub(random, atMicros);
     String region = country.drawRegion(hub.layout(), random);
     long departureSeconds = country.drawDepartureSeconds(random);
     if (draw >= 1 - READ_SHARE) {

@@ -72,7 +72,7 @@ final class GeneratedWorkloadTest {
   private static List<Long> listEndSeconds(int runIndex) {
     WorkloadConfig config =
         new WorkloadConfig(
-            Profile.RUSH, 1000, 1, 1, 0, ReferenceNetwork.REGIONS, Part.WHOLE, 30, runIndex);
+            Profile.LOCAL_RUSH, 1000, 1, 1, 0, ReferenceNetwork.REGIONS, Part.WHOLE, 30, runIndex);
     return new GeneratedWorkload(config)
         .streamPlans(0)
         .flatMap(plan -> plan.reservations().stream())
@@ -80,9 +80,9 @@ final class GeneratedWorkloadTest {
         .toList();
   }
 
-  @Test
-  void rushHasTheDocumentedMix() {
-    WorkloadConfig config = new WorkloadConfig(Profile.RUSH, 2000, 14, 1);
+  @ParameterizedTest
+@CsvSource({"RUSH", "LOCAL_RUSH"})
+void rushHasTheDocumentedMix(Profile profile) { WorkloadConfig config = new WorkloadConfig(profile, 2000, 14, 1);
     List<Operation> operations = listOperations(new GeneratedWorkload(config));
     Map<String, Long> countByRegion =
         operations.stream()
@@ -117,7 +117,7 @@ final class GeneratedWorkloadTest {
   @Test
   void zeroRemoteShareSendsEachCoarseZoneFromOneRegion() {
     WorkloadConfig config =
-        new WorkloadConfig(Profile.RUSH, 2000, 5, 1, 0, ReferenceNetwork.REGIONS, Part.WHOLE);
+        new WorkloadConfig(Profile.LOCAL_RUSH, 2000, 5, 1, 0, ReferenceNetwork.REGIONS, Part.WHOLE);
     Map<Integer, Set<String>> regionsByZone = new HashMap<>();
     for (Operation operation : listOperations(new GeneratedWorkload(config))) {
       if (operation instanceof Operation.Submit submit) {
@@ -197,7 +197,7 @@ final class GeneratedWorkloadTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"HOT_PAIR, 1", "CHAIN, 1", "LONG_ROUTES, 0.6"})
+  @CsvSource({"HOT_PAIR, 1", "CHAIN, 1", "LONG_ROUTES, 0.6", "RUSH, 0.06"})
   void plansCrossShards(Profile profile, double minShare) {
     GeneratedWorkload workload = new GeneratedWorkload(new WorkloadConfig(profile, 500, 1, 1));
     Airspace airspace = new Airspace(workload.getAirspace());

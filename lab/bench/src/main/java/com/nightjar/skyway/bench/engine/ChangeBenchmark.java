@@ -27,7 +27,7 @@ final class ChangeBenchmark {
   ChangeBenchmark(int planCount, long seed, PrintWriter output) {
     this.planCount = planCount;
     this.output = output;
-    GeneratedWorkload workload = PlanLog.createWorkload(Profile.RUSH, planCount, seed);
+    GeneratedWorkload workload = PlanLog.createWorkload(Profile.LOCAL_RUSH, planCount, seed);
     log = new PlanLog(new Airspace(workload.getAirspace()));
     plans = workload.streamPlans(PlanLog.BASE_SECONDS).iterator();
   }

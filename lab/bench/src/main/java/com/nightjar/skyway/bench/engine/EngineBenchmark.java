@@ -119,7 +119,7 @@ public final class EngineBenchmark {
 
   private PlanLog getRushLog() {
     if (rushLog == null) {
-      rushLog = PlanLog.generateLog(Profile.RUSH, planCount, seed);
+      rushLog = PlanLog.generateLog(Profile.LOCAL_RUSH, planCount, seed);
     }
     return rushLog;
   }

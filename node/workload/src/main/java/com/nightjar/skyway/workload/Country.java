@@ -14,18 +14,19 @@ final class Country {
 
   private static final long DAILY_FLIGHT_COUNT = 2_000_000;
   private static final long DAILY_SECONDS = 15 * 3600;
-  static final double FLIGHTS_PER_SLOT = (double) DAILY_FLIGHT_COUNT * Plans.SLOT_SECONDS / DAILY_SECONDS;
-private static final long DAY_SECONDS = 86_400;
+  static final double FLIGHTS_PER_SLOT =
+      (double) DAILY_FLIGHT_COUNT * Plans.SLOT_SECONDS / DAILY_SECONDS;
+  private static final long DAY_SECONDS = 86_400;
   private static final long MIN_HORIZON_SECONDS = 600;
   private static final long MAX_HORIZON_SECONDS = 14 * DAY_SECONDS;
 
   /** In the rush, this share of the origins lies in one of several ranges of hubs, in turn. */
-private static final double PEAK_SHARE = 0.25;
+  private static final double PEAK_SHARE = 0.25;
 
-private static final int PEAK_RANGE_COUNT = 12;
-private static final int MAX_PEAK_CYCLE_SECONDS = 60;
+  private static final int PEAK_RANGE_COUNT = 12;
+  private static final int MAX_PEAK_CYCLE_SECONDS = 60;
 
-private final WorkloadConfig config;
+  private final WorkloadConfig config;
   private final List<MetroLayout> layouts;
   private final List<MetroLayout.Hub> hubs;
   private final WeightedChoice hubChoice;
@@ -41,7 +42,7 @@ private final WorkloadConfig config;
   }
 
   AirspaceConfig createAirspace() {
-    
+
     Map<Long, Long> capacityByCell = new HashMap<>();
     layouts.forEach(layout -> layout.addCapacities(FLIGHTS_PER_SLOT, capacityByCell));
     return Plans.createAirspace(
@@ -97,7 +98,10 @@ private final WorkloadConfig config;
     }
     long cycleMicros = 1_000_000L * Math.min(config.durationSeconds(), MAX_PEAK_CYCLE_SECONDS);
     int range = (int) (atMicros * PEAK_RANGE_COUNT / cycleMicros % PEAK_RANGE_COUNT);
-    Part peak = new Part(config.part().index() * PEAK_RANGE_COUNT + range, config.part().count() * PEAK_RANGE_COUNT);
+    Part peak =
+        new Part(
+            config.part().index() * PEAK_RANGE_COUNT + range,
+            config.part().count() * PEAK_RANGE_COUNT);
     return hubs.get(hubChoice.drawIndex(random, peak));
   }
 

@@ -36,7 +36,7 @@ public final class GeneratedWorkload implements Workload {
     scenario =
         switch (config.profile()) {
           case RUSH -> MixedScenario.createRush(config, random);
-case LOCAL_RUSH, CROWD -> new RushScenario(config, random);
+          case LOCAL_RUSH, CROWD -> new RushScenario(config, random);
           case CONFLICTS -> new ConflictScenario(config, Metro.ALL, random);
           case DENSE_CONFLICTS ->
               MixedScenario.addDenseConflicts(new RushScenario(config, random), config, random);

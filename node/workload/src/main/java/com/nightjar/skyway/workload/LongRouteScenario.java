@@ -39,7 +39,8 @@ final class LongRouteScenario implements Scenario {
     int layer = random.nextInt(1, Plans.LAYER_COUNT);
     long seconds = country.drawDepartureSeconds(random);
     seconds =
-        Plans.addLeg(origin.layout().getGrid(), drawRoute(origin, random), layer, seconds, reservations);
+        Plans.addLeg(
+            origin.layout().getGrid(), drawRoute(origin, random), layer, seconds, reservations);
     seconds += computeCruiseSeconds(origin, destination);
     Plans.addLeg(
         destination.layout().getGrid(),
@@ -53,12 +54,12 @@ final class LongRouteScenario implements Scenario {
   }
 
   static long computeCruiseSeconds(MetroLayout.Hub origin, MetroLayout.Hub destination) {
-Metro end = destination.layout().getMetro();
-double distanceKm = origin.layout().getMetro().getDistanceKm(end.latitude(), end.longitude());
-return (long) (distanceKm / CRUISE_KM_PER_SECOND);
-}
+    Metro end = destination.layout().getMetro();
+    double distanceKm = origin.layout().getMetro().getDistanceKm(end.latitude(), end.longitude());
+    return (long) (distanceKm / CRUISE_KM_PER_SECOND);
+  }
 
-static List<HexPoint> drawRoute(MetroLayout.Hub hub, SplittableRandom random) {
+  static List<HexPoint> drawRoute(MetroLayout.Hub hub, SplittableRandom random) {
     return hub.point()
         .listLine(hub.point().movePolar(random.nextInt(10, 22), random.nextDouble(Math.TAU)));
   }

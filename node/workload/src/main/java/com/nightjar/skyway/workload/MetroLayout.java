@@ -113,10 +113,10 @@ final class MetroLayout {
   }
 
   static long computeCapacity(double meanLoad) {
-return meanLoad == 0 ? 0 : (long) Math.ceil(meanLoad + CAPACITY_HEADROOM * Math.sqrt(meanLoad));
-}
+    return meanLoad == 0 ? 0 : (long) Math.ceil(meanLoad + CAPACITY_HEADROOM * Math.sqrt(meanLoad));
+  }
 
-private static void addHubLoads(int row, int column, double departures, double[][] loads) {
+  private static void addHubLoads(int row, int column, double departures, double[][] loads) {
     for (HexPoint offset : CAPACITY_DISK) {
       int ring = offset.getDistance(HexPoint.ORIGIN);
       loads[row + offset.i()][column + offset.j()] +=

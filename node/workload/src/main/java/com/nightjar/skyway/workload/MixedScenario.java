@@ -36,14 +36,15 @@ final class MixedScenario implements Scenario {
   }
 
   /** Returns the scenario of {@link Profile#RUSH}. */
-static Scenario createRush(WorkloadConfig config, SplittableRandom random) {
-RushScenario deliveries = new RushScenario(config, random);
-List<Scenario> scenarios = List.of(deliveries, new TrunkScenario(deliveries.getCountry(), random));
-double[] shares = {1 - TrunkScenario.OPERATION_SHARE, TrunkScenario.OPERATION_SHARE};
-return new MixedScenario(random, scenarios, shares, scenarios.size());
-}
+  static Scenario createRush(WorkloadConfig config, SplittableRandom random) {
+    RushScenario deliveries = new RushScenario(config, random);
+    List<Scenario> scenarios =
+        List.of(deliveries, new TrunkScenario(deliveries.getCountry(), random));
+    double[] shares = {1 - TrunkScenario.OPERATION_SHARE, TrunkScenario.OPERATION_SHARE};
+    return new MixedScenario(random, scenarios, shares, scenarios.size());
+  }
 
-/** Returns the scenario of {@link Profile#MIXED}. */
+  /** Returns the scenario of {@link Profile#MIXED}. */
   static Scenario createMixed(WorkloadConfig config, SplittableRandom random) {
     RushScenario rush = new RushScenario(config, random);
     List<Scenario> scenarios =

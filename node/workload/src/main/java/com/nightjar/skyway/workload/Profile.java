@@ -7,7 +7,7 @@ import java.util.stream.Stream;
 /** The kinds of generated workload. docs/benchmarking.md describes each. */
 public enum Profile {
   RUSH,
-LOCAL_RUSH,
+  LOCAL_RUSH,
   CONFLICTS,
   PERCOLATION,
   INCIDENT,

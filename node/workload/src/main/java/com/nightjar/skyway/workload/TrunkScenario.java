@@ -47,9 +47,11 @@ final class TrunkScenario implements Scenario {
     Map<Long, Long> capacityByCell = new HashMap<>();
     List<AirspaceConfig.Corridor> corridors = new ArrayList<>();
     for (int metro = 0; metro < METROS.size(); metro++) {
-      long capacity = MetroLayout.computeCapacity(totalLoad * METROS.get(metro).weight() / totalWeight);
+      long capacity =
+          MetroLayout.computeCapacity(totalLoad * METROS.get(metro).weight() / totalWeight);
       corridors.add(
-          new AirspaceConfig.Corridor(getCorridorName(metro), corridorGrids.get(metro).getCells(CORRIDOR)));
+          new AirspaceConfig.Corridor(
+              getCorridorName(metro), corridorGrids.get(metro).getCells(CORRIDOR)));
       corridors.getLast().cells().stream().forEach(cell -> capacityByCell.put(cell, capacity));
     }
     return Plans.createAirspace(
@@ -69,7 +71,8 @@ final class TrunkScenario implements Scenario {
         random.nextDouble() < CONSTRAINT_SHARE
             ? createConstraint(reference, origin, destination, startSeconds)
             : createFlight(reference, origin, destination, startSeconds);
-    return new Operation.Submit(atMicros, country.drawRegion(getLayout(origin), random), plan, List.of());
+    return new Operation.Submit(
+        atMicros, country.drawRegion(getLayout(origin), random), plan, List.of());
   }
 
   private Plan createConstraint(String reference, int origin, int destination, long startSeconds) {
@@ -87,11 +90,22 @@ final class TrunkScenario implements Scenario {
     MetroLayout.Hub destinationHub = drawHub(destination);
     List<Reservation> reservations = new ArrayList<>();
     int layer = random.nextInt(1, Plans.LAYER_COUNT);
-    long seconds = Plans.addLeg(originHub.layout().getGrid(), LongRouteScenario.drawRoute(originHub, random), layer, startSeconds, reservations);
+    long seconds =
+        Plans.addLeg(
+            originHub.layout().getGrid(),
+            LongRouteScenario.drawRoute(originHub, random),
+            layer,
+            startSeconds,
+            reservations);
     seconds = Plans.addLeg(corridorGrids.get(origin), CORRIDOR, layer, seconds, reservations);
     seconds += LongRouteScenario.computeCruiseSeconds(originHub, destinationHub);
     seconds = Plans.addLeg(corridorGrids.get(destination), CORRIDOR, layer, seconds, reservations);
-    Plans.addLeg(destinationHub.layout().getGrid(), LongRouteScenario.drawRoute(destinationHub, random).reversed(), layer, seconds, reservations);
+    Plans.addLeg(
+        destinationHub.layout().getGrid(),
+        LongRouteScenario.drawRoute(destinationHub, random).reversed(),
+        layer,
+        seconds,
+        reservations);
     return Plans.createFlight(originHub.operator(), reference, 1, 60, reservations);
   }
 

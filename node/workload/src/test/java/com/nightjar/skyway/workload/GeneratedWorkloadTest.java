@@ -81,8 +81,9 @@ final class GeneratedWorkloadTest {
   }
 
   @ParameterizedTest
-@CsvSource({"RUSH", "LOCAL_RUSH"})
-void rushHasTheDocumentedMix(Profile profile) { WorkloadConfig config = new WorkloadConfig(profile, 2000, 14, 1);
+  @CsvSource({"RUSH", "LOCAL_RUSH"})
+  void rushHasTheDocumentedMix(Profile profile) {
+    WorkloadConfig config = new WorkloadConfig(profile, 2000, 14, 1);
     List<Operation> operations = listOperations(new GeneratedWorkload(config));
     Map<String, Long> countByRegion =
         operations.stream()

@@ -23,8 +23,11 @@ public final class SnapshotSender {
   /** Reading one chunk takes the worker about a millisecond. */
   private static final int CHUNK_BYTES = 256 << 10;
 
-  /** The chunks that may be unacknowledged, for all partitions of a node together. A lost packet delays an acknowledgement by up to three round trips. */
-private static final int NODE_WINDOW_CHUNK_COUNT = 96;
+  /**
+   * The chunks that may be unacknowledged, for all partitions of a node together. A lost packet
+   * delays an acknowledgement by up to three round trips.
+   */
+  private static final int NODE_WINDOW_CHUNK_COUNT = 96;
 
   /**
    * The window doubles in each round trip, so an abandoned request leaves few chunks in a queue.
@@ -64,7 +67,10 @@ private static final int NODE_WINDOW_CHUNK_COUNT = 96;
   public void acknowledgeChunk(int node) {
     Cursor cursor = cursorsByNode.get(node);
     if (cursor != null) {
-      int increment = cursor.windowCount < NODE_WINDOW_CHUNK_COUNT / registry.getLayout().getPartitionCount() ? 1 : 0;
+      int increment =
+          cursor.windowCount < NODE_WINDOW_CHUNK_COUNT / registry.getLayout().getPartitionCount()
+              ? 1
+              : 0;
       cursor.windowCount += increment;
       cursor.creditCount = Math.min(cursor.windowCount, cursor.creditCount + 1 + increment);
     }

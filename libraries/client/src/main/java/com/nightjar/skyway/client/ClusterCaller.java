@@ -20,16 +20,17 @@ import org.jspecify.annotations.Nullable;
 /** Sends a request with the session to the node of its shard, and parses the answer. */
 final class ClusterCaller {
   private final Consistency configuredConsistency;
+  private final boolean isResending;
   private final RequestSender sender;
   private final LayoutCache layout;
   private final Session session;
 
-  ClusterCaller(
-      Consistency configuredConsistency,
+  ClusterCaller(ClientConfig config,
       RequestSender sender,
       LayoutCache layout,
       Session session) {
-    this.configuredConsistency = configuredConsistency;
+    configuredConsistency = config.consistency();
+ isResending = config.isResending();
     this.sender = sender;
     this.layout = layout;
     this.session = session;
@@ -67,7 +68,7 @@ final class ClusterCaller {
   <T> T sendWrite(PlanId id, String target, byte[] body, Class<T> type, long deadlineNanos) {
     return sendRequest(
         listHomeEndpoints(id),
-        new ApiRequest(target, body, session.getToken(), true),
+        new ApiRequest(ApiRequest.createTarget(target, "resent", isResending ? "true" : null), body, session.getToken(), true),
         type,
         deadlineNanos);
   }

@@ -75,7 +75,7 @@ public final class SkywayClient implements AutoCloseable {
                 ? null
                 : new SessionFile(config.sessionFile(), view.cluster().resolveSessionKey()));
     sender.setLostTokenHandler(session::discardToken);
-    caller = new ClusterCaller(config.consistency(), sender, layout, session);
+    caller = new ClusterCaller(config, sender, layout, session);
     submitter = new PlanSubmitter(config, caller, session);
     listings = new PageReader(caller, session);
     clock = new ServiceClock(sender, layout);

@@ -96,7 +96,9 @@ public final class ConnectionOptions {
       description = "Use only the given endpoints, and not the other nodes of the topology.")
   private boolean isDiscoveryDisabled;
 
-  @Option(names = "--resent", description = "The flights were filed before a salvage, and may enter damaged zones.")
+  @Option(
+      names = "--resent",
+      description = "The flights were filed before a salvage, and may enter damaged zones.")
   private boolean isResending;
 
   @Option(
@@ -158,7 +160,8 @@ public final class ConnectionOptions {
         .withSessionFile(isSessionDisabled ? null : sessionFile)
         .withTimeouts(timeout, attemptTimeout)
         .withDiscovery(!isDiscoveryDisabled)
-        .withConsistency(consistency).withResending(isResending);
+        .withConsistency(consistency)
+        .withResending(isResending);
   }
 
   /** Returns the operator that the token names, unverified, or null without a token. */

@@ -25,12 +25,9 @@ final class ClusterCaller {
   private final LayoutCache layout;
   private final Session session;
 
-  ClusterCaller(ClientConfig config,
-      RequestSender sender,
-      LayoutCache layout,
-      Session session) {
+  ClusterCaller(ClientConfig config, RequestSender sender, LayoutCache layout, Session session) {
     configuredConsistency = config.consistency();
- isResending = config.isResending();
+    isResending = config.isResending();
     this.sender = sender;
     this.layout = layout;
     this.session = session;
@@ -68,7 +65,11 @@ final class ClusterCaller {
   <T> T sendWrite(PlanId id, String target, byte[] body, Class<T> type, long deadlineNanos) {
     return sendRequest(
         listHomeEndpoints(id),
-        new ApiRequest(ApiRequest.createTarget(target, "resent", isResending ? "true" : null), body, session.getToken(), true),
+        new ApiRequest(
+            ApiRequest.createTarget(target, "resent", isResending ? "true" : null),
+            body,
+            session.getToken(),
+            true),
         type,
         deadlineNanos);
   }

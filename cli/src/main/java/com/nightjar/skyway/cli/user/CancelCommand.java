@@ -1,10 +1,11 @@
 package com.nightjar.skyway.cli.user;
 
+import com.nightjar.skyway.model.References;
 import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.cli.ConnectionOptions;
 import com.nightjar.skyway.client.SkywayClient;
-import com.nightjar.skyway.importer.PlanSplitter;
+import com.nightjar.skyway.importer.ConstraintPlans;
 import com.nightjar.skyway.model.Closures;
 import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.model.Plan;
@@ -70,7 +71,7 @@ public final class CancelCommand implements Callable<Integer> {
     }
     return createCancellation(
         Objects.requireNonNullElse(connection.findTokenSubject(), first.operator()),
-        PlanSplitter.appendSuffix(first.reference(), " (cancellation)"),
+        References.appendSuffix(first.reference(), " (cancellation)"),
         targets.stream().map(PlanAnswer::id).toList());
   }
 

@@ -1,12 +1,13 @@
 package com.nightjar.skyway.cli.user;
 
+import com.nightjar.skyway.model.References;
 import com.nightjar.skyway.api.ConflictAnswer;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.api.ViolationsAnswer;
 import com.nightjar.skyway.cli.ConnectionOptions;
 import com.nightjar.skyway.client.SkywayClient;
-import com.nightjar.skyway.importer.PlanSplitter;
+import com.nightjar.skyway.importer.ConstraintPlans;
 import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.model.ConfigurationEdit;
@@ -124,7 +125,7 @@ public final class ChangeOptions {
       }
       // An equal reference would repeat the verdict of an earlier, refused change.
       String reference =
-          PlanSplitter.appendSuffix(
+          References.appendSuffix(
               Objects.requireNonNullElse(reason, command.commandLine().getCommandName()),
               " (" + Instant.now().truncatedTo(ChronoUnit.MILLIS) + ")");
       Report report =

@@ -1,9 +1,10 @@
 package com.nightjar.skyway.cli.user;
 
+import com.nightjar.skyway.model.References;
 import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.cli.ConnectionOptions;
 import com.nightjar.skyway.client.SkywayClient;
-import com.nightjar.skyway.importer.PlanSplitter;
+import com.nightjar.skyway.importer.ConstraintPlans;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.Contingencies;
 import com.nightjar.skyway.model.Plan;
@@ -54,7 +55,7 @@ public final class DeclareCommand implements Callable<Integer> {
       Plan declaration =
           Contingencies.createDeclaration(
               flight.operator(),
-              PlanSplitter.appendSuffix(flight.reference(), " (contingency)"),
+              References.appendSuffix(flight.reference(), " (contingency)"),
               answer.id(),
               freeze);
       return printDeclaration(AreaClosure.submitFreeze(client, declaration));

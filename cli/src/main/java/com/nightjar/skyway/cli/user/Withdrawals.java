@@ -1,10 +1,11 @@
 package com.nightjar.skyway.cli.user;
 
+import com.nightjar.skyway.model.References;
 import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.client.SkywayClient;
-import com.nightjar.skyway.importer.PlanSplitter;
+import com.nightjar.skyway.importer.ConstraintPlans;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
@@ -170,7 +171,7 @@ final class Withdrawals {
       answer =
           client.submitPlan(
               CancelCommand.createCancellation(
-                      operator, PlanSplitter.appendSuffix(reference, " (withdrawal)"), targets)
+                      operator, References.appendSuffix(reference, " (withdrawal)"), targets)
                   .withOptions(UNLESS_STARTED));
     } catch (RequestException error) {
       if (error.getCode() != ErrorCode.INVALID_REQUEST) {

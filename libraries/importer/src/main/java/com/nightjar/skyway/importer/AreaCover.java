@@ -99,7 +99,7 @@ final class AreaCover {
       }
       CellSet cells = cellCover.coverShape(volume.shape());
       try {
-        PlanSplitter.requireOnePlan(cells);
+        ConstraintPlans.requireOnePlan(cells);
       } catch (RequestException error) {
         context.rejectZone(area.name(), error);
         continue;

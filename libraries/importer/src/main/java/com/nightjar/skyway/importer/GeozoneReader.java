@@ -1,5 +1,6 @@
 package com.nightjar.skyway.importer;
 
+import com.nightjar.skyway.model.References;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.RequestException;
 import java.util.Arrays;
@@ -141,7 +142,7 @@ final class GeozoneReader {
                 findAttribute(zone, "reason").listOptionalElements().stream()
                     .map(code -> code.readName(""))
                     .collect(Collectors.joining(", ")));
-    return PlanSplitter.truncateText(
+    return References.truncateText(
         text.replaceAll("[\\p{Cc}\\p{Cs}]+", " "), PlanValidator.MAX_REASON_LENGTH);
   }
 

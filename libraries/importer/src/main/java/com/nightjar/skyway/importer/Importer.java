@@ -1,5 +1,6 @@
 package com.nightjar.skyway.importer;
 
+import com.nightjar.skyway.model.References;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Noise;
@@ -168,7 +169,7 @@ public final class Importer {
   private Function<String, List<Plan>> convertFeature(Feature feature, String operator) {
     if (feature instanceof Feature.Area area && area.isClosure()) {
       var constraints = new AreaCover(context, cellCover, layers).coverClosure(area, now);
-      return name -> PlanSplitter.createConstraintPlans(operator, name, constraints);
+      return name -> ConstraintPlans.createConstraintPlans(operator, name, constraints);
     }
     List<Reservation> reservations =
         CoordinateConverter.coverFlight(List.of(feature), context, cellCover, layers)
@@ -177,7 +178,7 @@ public final class Importer {
         List.of(
             new Plan(
                 operator,
-                PlanSplitter.appendSuffix(name, ""),
+                References.appendSuffix(name, ""),
                 1,
                 Noise.UNSTATED,
                 false,

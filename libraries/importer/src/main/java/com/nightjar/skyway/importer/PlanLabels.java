@@ -1,5 +1,6 @@
 package com.nightjar.skyway.importer;
 
+import com.nightjar.skyway.model.References;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.Reservation;
@@ -41,7 +42,7 @@ final class PlanLabels {
   /** Returns the plans of {@code feature}, which {@code createPlans} creates from a reference. */
   List<Plan> labelPlans(Feature feature, Function<String, List<Plan>> createPlans) {
     if (reference == null) {
-      String name = PlanSplitter.appendSuffix(deriveName(feature), "");
+      String name = References.appendSuffix(deriveName(feature), "");
       return createPlans.apply(numberName(name, countByName.merge(name, 1, Integer::sum)));
     }
     List<Plan> plans = createPlans.apply(reference);

@@ -165,7 +165,7 @@ class ZoneImportTest {
                 new Constraint.Freeze(
                     Window.ofSeconds(index, index + 1), CellSet.of(findCell(46, 7))))
             .toList();
-    List<Plan> plans = PlanSplitter.createConstraintPlans("acme", "x".repeat(200), constraints);
+    List<Plan> plans = ConstraintPlans.createConstraintPlans("acme", "x".repeat(200), constraints);
     assertThat(plans).extracting(plan -> plan.constraints().size()).containsExactly(64, 64, 2);
     assertThat(plans.getLast().reference()).hasSize(128).endsWith("(3/3)");
   }

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.importer;
 
+import com.nightjar.skyway.model.References;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.CompactCells;
 import com.nightjar.skyway.model.Constraint;
@@ -15,29 +16,14 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Splits content that is too large for one plan or one read. */
-public final class PlanSplitter {
+/** Creates the plans of a zone. It needs several only for many periods or volumes. */
+public final class ConstraintPlans {
   private static final int MAX_PART_COUNT = 1000;
 
   /** At 18 bytes of JSON for each, this leaves room in a request for the other fields. */
   private static final int MAX_LISTED_CELL_COUNT = 50_000;
 
-  private static final Pattern PART_REFERENCE =
-      Pattern.compile("(?s)(.*) \\(\\d{1,4}/(\\d{1,4})\\)");
-
-  private PlanSplitter() {}
-
-  /** Returns {@code cells} in sets of at most {@code maxCellCount}, in index order. */
-  public static List<CellSet> splitCells(CellSet cells, int maxCellCount) {
-    return IntStream.range(0, Math.ceilDiv(cells.size(), maxCellCount))
-        .mapToObj(part ->
-            CellSet.of(
-                IntStream.range(
-                        part * maxCellCount, Math.min(cells.size(), (part + 1) * maxCellCount))
-                    .mapToLong(cells::getCell)
-                    .toArray()))
-        .toList();
-  }
+  private ConstraintPlans() {}
 
   /** Raises {@link RequestException} unless one plan can constrain {@code cells}. */
   static void requireOnePlan(CellSet cells) {
@@ -89,31 +75,7 @@ public final class PlanSplitter {
 
   /** Returns {@code name}, numbered if there are several parts and cut to the length limit. */
   private static String createReference(String name, int partIndex, int partCount) {
-    return appendSuffix(name, partCount == 1 ? "" : " (%d/%d)".formatted(partIndex + 1, partCount));
+    return References.appendSuffix(name, partCount == 1 ? "" : " (%d/%d)".formatted(partIndex + 1, partCount));
   }
 
-  /**
-   * Returns the reference of the last plan of a split closure, or null if {@code reference} names
-   * no part.
-   */
-  public static @Nullable String findLastReference(String reference) {
-    Matcher matcher = PART_REFERENCE.matcher(reference);
-    if (!matcher.matches()) {
-      return null;
-    }
-    int partCount = Integer.parseInt(matcher.group(2));
-    return createReference(matcher.group(1), partCount - 1, partCount);
   }
-
-  /** Appends {@code suffix}, and cuts {@code name} so that the result is a valid reference. */
-  public static String appendSuffix(String name, String suffix) {
-    return truncateText(name, PlanValidator.MAX_LABEL_LENGTH - suffix.length()) + suffix;
-  }
-
-  static String truncateText(String text, int maxCodePointCount) {
-    return text.substring(
-        0,
-        text.offsetByCodePoints(
-            0, Math.min(text.codePointCount(0, text.length()), maxCodePointCount)));
-  }
-}

@@ -1,17 +1,16 @@
 package com.nightjar.skyway.cli.user;
 
-import com.nightjar.skyway.model.References;
 import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.cli.ConnectionOptions;
 import com.nightjar.skyway.client.SkywayClient;
-import com.nightjar.skyway.importer.ConstraintPlans;
 import com.nightjar.skyway.model.Closures;
 import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.References;
 import com.nightjar.skyway.model.RequestException;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -1,19 +1,18 @@
 package com.nightjar.skyway.cli.user;
 
-import com.nightjar.skyway.model.References;
 import com.nightjar.skyway.api.ConflictAnswer;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.api.ViolationsAnswer;
 import com.nightjar.skyway.cli.ConnectionOptions;
 import com.nightjar.skyway.client.SkywayClient;
-import com.nightjar.skyway.importer.ConstraintPlans;
 import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.model.ConfigurationEdit;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.References;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Rule;
 import com.nightjar.skyway.model.Topology;

@@ -1,14 +1,13 @@
 package com.nightjar.skyway.cli.user;
 
-import com.nightjar.skyway.model.References;
 import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.cli.ConnectionOptions;
 import com.nightjar.skyway.client.SkywayClient;
-import com.nightjar.skyway.importer.ConstraintPlans;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.Contingencies;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.References;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;

@@ -1,15 +1,14 @@
 package com.nightjar.skyway.cli.user;
 
-import com.nightjar.skyway.model.References;
 import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.client.SkywayClient;
-import com.nightjar.skyway.importer.ConstraintPlans;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.References;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.RuleVersion;
 import com.nightjar.skyway.model.Zones;

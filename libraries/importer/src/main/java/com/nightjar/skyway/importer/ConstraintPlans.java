@@ -1,6 +1,5 @@
 package com.nightjar.skyway.importer;
 
-import com.nightjar.skyway.model.References;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.CompactCells;
 import com.nightjar.skyway.model.Constraint;
@@ -8,13 +7,11 @@ import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanSize;
 import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.References;
 import com.nightjar.skyway.model.RequestException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Creates the plans of a zone. It needs several only for many periods or volumes. */
 public final class ConstraintPlans {
@@ -75,7 +72,7 @@ public final class ConstraintPlans {
 
   /** Returns {@code name}, numbered if there are several parts and cut to the length limit. */
   private static String createReference(String name, int partIndex, int partCount) {
-    return References.appendSuffix(name, partCount == 1 ? "" : " (%d/%d)".formatted(partIndex + 1, partCount));
+    return References.appendSuffix(
+        name, partCount == 1 ? "" : " (%d/%d)".formatted(partIndex + 1, partCount));
   }
-
-  }
+}

@@ -1,7 +1,7 @@
 package com.nightjar.skyway.importer;
 
-import com.nightjar.skyway.model.References;
 import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.References;
 import com.nightjar.skyway.model.RequestException;
 import java.util.Arrays;
 import java.util.EnumSet;

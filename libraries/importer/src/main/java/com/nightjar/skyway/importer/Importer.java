@@ -1,11 +1,11 @@
 package com.nightjar.skyway.importer;
 
-import com.nightjar.skyway.model.References;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.References;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.Window;

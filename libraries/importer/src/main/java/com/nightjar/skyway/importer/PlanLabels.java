@@ -1,8 +1,8 @@
 package com.nightjar.skyway.importer;
 
-import com.nightjar.skyway.model.References;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.References;
 import com.nightjar.skyway.model.Reservation;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The endpoints, with their query parameters. In a path, {@code {id}} stands for one segment. */
 enum Route {
-  SUBMIT_PLAN("POST", "/v1/plans", "wait_ms"),
+  SUBMIT_PLAN("POST", "/v1/plans", "wait_ms", "resent"),
   GET_OCCUPANCY("POST", "/v1/occupancy", "consistency"),
   CHECK_PLAN("POST", "/v1/plans/check", "consistency"),
   GET_PLAN("GET", "/v1/plans/{id}", "consistency"),
@@ -37,12 +37,12 @@ enum Route {
   LIST_ACTIVE_PLANS("POST", "/v1/active-plans", "after", "limit", "kind", "consistency"),
   FIND_ALTERNATIVES("POST", "/v1/plans/alternatives", "max_delay_seconds", "consistency"),
   GET_CLEARANCE("GET", "/v1/plans/{id}/clearance"),
-  AMEND_PLAN("POST", "/v1/plans/{id}/amend", "wait_ms"),
-  REVIEW_PLAN("POST", "/v1/plans/{id}/review"),
+  AMEND_PLAN("POST", "/v1/plans/{id}/amend", "wait_ms", "resent"),
+  REVIEW_PLAN("POST", "/v1/plans/{id}/review", "resent"),
   CHECK_REVISION("POST", "/v1/plans/{id}/review/check"),
   CLOSE_AREA("POST", "/v1/closures", "as_of"),
   GET_CLOSURE("GET", "/v1/closures/{id}"),
-  SUBMIT_FLIGHT("POST", "/v1/flights", "wait_ms", "max_delay_seconds"),
+  SUBMIT_FLIGHT("POST", "/v1/flights", "wait_ms", "resent", "max_delay_seconds"),
   CONVERT_FLIGHT("POST", "/v1/flights/convert"),
   LIST_AREA_HISTORY("POST", "/v1/inquiry", "after", "limit", "held", "retained", "consistency"),
   LIST_QUARANTINE("GET", "/v1/quarantine", "after", "limit", "consistency"),

@@ -87,11 +87,12 @@ public record ApiServices(
             TimeUnit.MILLISECONDS);
     ConfigurationService configurations =
         new ConfigurationService(config.layouts(), security, replica, calls, workers);
+    SalvageGuard salvage = new SalvageGuard(config, replica, calls);
     PlanService plans =
-        new PlanService(airspace, calls, admission, configurations, config.layouts(), registry);
+        new PlanService(salvage, airspace, calls, admission, configurations, config.layouts(), registry);
     ListingService listings = new ListingService(airspace, calls);
     SubmissionMetrics submissions = new SubmissionMetrics(registry);
-    ReadService reads = new ReadService(airspace, config, calls, configurations, analyses);
+    ReadService reads = new ReadService(salvage, airspace, config, calls, configurations, analyses);
     return new ApiServices(
         config,
         replica,
@@ -113,7 +114,7 @@ public record ApiServices(
         configurations,
         listings,
         new FeedService(airspace, calls, scheduler, workers),
-        new FlightService(airspace, calls, scheduler, plans, workers),
+        new FlightService(salvage, airspace, calls, scheduler, plans, workers),
         new ClosureService(airspace, calls, plans, reads, workers),
         new QuarantineService(airspace, calls, listings, plans),
         new NodeRecoveryService(replica, config.layouts()),

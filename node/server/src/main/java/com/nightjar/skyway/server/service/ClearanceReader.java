@@ -39,11 +39,13 @@ import org.jspecify.annotations.Nullable;
 final class ClearanceReader {
   private final Supplier<Airspace> airspace;
   private final ReplicaCalls replica;
+  private final SalvageGuard salvage;
   private final ClosureFinder closures;
 
-  ClearanceReader(Supplier<Airspace> airspace, ReplicaCalls replica) {
+  ClearanceReader(SalvageGuard salvage, Supplier<Airspace> airspace, ReplicaCalls replica) {
     this.airspace = airspace;
     this.replica = replica;
+    this.salvage = salvage;
     closures = new ClosureFinder(airspace, replica);
   }
 
@@ -147,7 +149,10 @@ final class ClearanceReader {
         .thenCompose(result -> {
           PlanId replacedBy = result.value().replacedBy();
           Denial denial = replacedBy == null ? denialIfActive : Denial.REPLACED;
-          if (denial == null) {
+          if (denial == null || denial == Denial.TOO_EARLY) {
+ salvage.checkClearance(id, flight);
+ }
+ if (denial == null) {
             requireCoveredDeadline(id, Objects.requireNonNull(window), result.through());
           }
           CompletableFuture<@Nullable PlanId> replacement =

@@ -34,7 +34,7 @@ public final class FlightService {
   private final ClearanceReader clearances;
   private final AlternativeFinder alternatives;
 
-  FlightService(
+  FlightService(SalvageGuard salvage, 
       Supplier<Airspace> airspace,
       ReplicaCalls replica,
       ReadScheduler scheduler,
@@ -45,7 +45,7 @@ public final class FlightService {
     this.scheduler = scheduler;
     this.plans = plans;
     this.workers = workers;
-    clearances = new ClearanceReader(airspace, replica);
+    clearances = new ClearanceReader(salvage, airspace, replica);
     alternatives = new AlternativeFinder(airspace, replica, plans);
   }
 

@@ -64,6 +64,7 @@ public final class PlanService {
   };
 
   private final ReplicaCalls replica;
+  private final SalvageGuard salvage;
   private final Supplier<Airspace> airspace;
   private final AdmissionGate admission;
   private final Disclosure disclosure;
@@ -71,7 +72,7 @@ public final class PlanService {
   private final RetentionGuard retention;
   private final Timer verdictLatency;
 
-  PlanService(
+  PlanService(SalvageGuard salvage, 
       Supplier<Airspace> airspace,
       ReplicaCalls replica,
       AdmissionGate admission,
@@ -83,6 +84,7 @@ public final class PlanService {
     this.configurations = configurations;
 
     this.replica = replica;
+    this.salvage = salvage;
     retention = new RetentionGuard(replica, configurations, layouts);
     disclosure = new Disclosure(airspace, replica);
     verdictLatency =
@@ -168,7 +170,11 @@ public final class PlanService {
         caller,
         RequestCost.estimatePlan(
             plan, submission.zones().length, current.getConfig().slotSeconds()));
+    CompletableFuture<?> zoneCheck = salvage.startFilingCheck(context, plan, encoded);
     CompletableFuture<?> check = startCheck(context, plan, encoded.id());
+    if (zoneCheck != null) {
+      check = check == null ? zoneCheck : CompletableFuture.allOf(check, zoneCheck);
+    }
     CompletableFuture<Acknowledgement> acknowledgement =
         check == null
             ? sendAuthorizedSubmission(context, submission)
@@ -229,7 +235,7 @@ public final class PlanService {
     return CompletableFuture.allOf()
         .thenCompose(_ ->
             flushAfter(
-                new ClearanceReader(airspace, replica)
+                new ClearanceReader(salvage, airspace, replica)
                     .findCrossedClosures(
                         context, answer.id(), emergency, ReadBound.ofSession(position))))
         .handle((closed, _) -> closed == null ? answer : answer.withClosures(closed.value()))
@@ -479,7 +485,7 @@ public final class PlanService {
 
   private SubmitAnswer createAnswer(Caller caller, Acknowledgement acknowledgement) {
     PlanId id = acknowledgement.id();
-    String session = Positions.formatPosition(acknowledgement.session());
+    String session = salvage.formatSession(acknowledgement.session());
     Verdict verdict = acknowledgement.verdict();
     if (verdict == null) {
       return new SubmitAnswer(id, PlanStatus.PENDING, null, session, null);

@@ -45,6 +45,7 @@ public final class ReadService {
 
   private final Supplier<Airspace> airspace;
   private final ReplicaCalls replica;
+  private final SalvageGuard salvage;
   private final AnalysisRunner analyses;
   private final LayoutService layouts;
   private final long originPosition;
@@ -52,7 +53,7 @@ public final class ReadService {
   private final ClosureFinder closures;
   private final ConfigurationService configurations;
 
-  ReadService(
+  ReadService(SalvageGuard salvage, 
       Supplier<Airspace> airspace,
       ApiConfig config,
       ReplicaCalls replica,
@@ -67,6 +68,7 @@ public final class ReadService {
     this.analyses = analyses;
 
     this.replica = replica;
+    this.salvage = salvage;
   }
 
   public CompletableFuture<PlanAnswer> getPlan(RequestContext context, PlanId id) {
@@ -281,7 +283,7 @@ public final class ReadService {
         .thenCompose(records -> {
           ListedPlan plan = ListedPlan.of(records.getFirst(), airspace.get(), true);
           String session =
-              Positions.formatPosition(Math.max(context.session(), decided.position()));
+              salvage.formatSession(Math.max(context.session(), decided.position()));
           return AmendmentChain.followChain(
                   replica,
                   context,

@@ -80,7 +80,9 @@ final class Endpoints {
   }
 
   CompletableFuture<Response> callEndpoint(Request request, RequestContext baseContext) {
-    RequestContext context = applyConsistency(request, baseContext).withResent(request.getChoiceParameter("resent", List.of("true")) != null);
+    RequestContext context =
+        applyConsistency(request, baseContext)
+            .withResent(request.getChoiceParameter("resent", List.of("true")) != null);
     return switch (request.target().route()) {
       case SUBMIT_PLAN -> submitPlan(request, context);
       case AMEND_PLAN -> amendPlan(request, context);

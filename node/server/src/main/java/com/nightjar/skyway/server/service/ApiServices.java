@@ -89,7 +89,8 @@ public record ApiServices(
         new ConfigurationService(config.layouts(), security, replica, calls, workers);
     SalvageGuard salvage = new SalvageGuard(config, replica, calls);
     PlanService plans =
-        new PlanService(salvage, airspace, calls, admission, configurations, config.layouts(), registry);
+        new PlanService(
+            salvage, airspace, calls, admission, configurations, config.layouts(), registry);
     ListingService listings = new ListingService(airspace, calls);
     SubmissionMetrics submissions = new SubmissionMetrics(registry);
     ReadService reads = new ReadService(salvage, airspace, config, calls, configurations, analyses);

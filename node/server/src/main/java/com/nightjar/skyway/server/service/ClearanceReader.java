@@ -150,9 +150,9 @@ final class ClearanceReader {
           PlanId replacedBy = result.value().replacedBy();
           Denial denial = replacedBy == null ? denialIfActive : Denial.REPLACED;
           if (denial == null || denial == Denial.TOO_EARLY) {
- salvage.checkClearance(id, flight);
- }
- if (denial == null) {
+            salvage.checkClearance(id, flight);
+          }
+          if (denial == null) {
             requireCoveredDeadline(id, Objects.requireNonNull(window), result.through());
           }
           CompletableFuture<@Nullable PlanId> replacement =

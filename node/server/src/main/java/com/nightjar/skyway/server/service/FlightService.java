@@ -34,7 +34,8 @@ public final class FlightService {
   private final ClearanceReader clearances;
   private final AlternativeFinder alternatives;
 
-  FlightService(SalvageGuard salvage, 
+  FlightService(
+      SalvageGuard salvage,
       Supplier<Airspace> airspace,
       ReplicaCalls replica,
       ReadScheduler scheduler,

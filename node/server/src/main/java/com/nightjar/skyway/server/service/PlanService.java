@@ -72,7 +72,8 @@ public final class PlanService {
   private final RetentionGuard retention;
   private final Timer verdictLatency;
 
-  PlanService(SalvageGuard salvage, 
+  PlanService(
+      SalvageGuard salvage,
       Supplier<Airspace> airspace,
       ReplicaCalls replica,
       AdmissionGate admission,

@@ -53,7 +53,8 @@ public final class ReadService {
   private final ClosureFinder closures;
   private final ConfigurationService configurations;
 
-  ReadService(SalvageGuard salvage, 
+  ReadService(
+      SalvageGuard salvage,
       Supplier<Airspace> airspace,
       ApiConfig config,
       ReplicaCalls replica,
@@ -282,8 +283,7 @@ public final class ReadService {
         .redactRecords(context, List.of(new PlanRecord(decided, replacement)))
         .thenCompose(records -> {
           ListedPlan plan = ListedPlan.of(records.getFirst(), airspace.get(), true);
-          String session =
-              salvage.formatSession(Math.max(context.session(), decided.position()));
+          String session = salvage.formatSession(Math.max(context.session(), decided.position()));
           return AmendmentChain.followChain(
                   replica,
                   context,

@@ -1,21 +1,21 @@
 package com.nightjar.skyway.server.service;
 
-import java.util.concurrent.CompletableFuture;
 import com.nightjar.skyway.model.DamagedZones;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.ErrorCode;
-import java.util.stream.IntStream;
-import java.util.List;
-import com.nightjar.skyway.replica.NodeStatus;
-import org.jspecify.annotations.Nullable;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanIdentity;
 import com.nightjar.skyway.model.Positions;
-import com.nightjar.skyway.replica.ReadBound;
-import com.nightjar.skyway.replica.ReplicaService;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Zones;
+import com.nightjar.skyway.replica.NodeStatus;
+import com.nightjar.skyway.replica.ReadBound;
+import com.nightjar.skyway.replica.ReplicaService;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps flights out of the zones in which a salvage may have lost plans. It is thread-safe. */
 final class SalvageGuard {
@@ -31,20 +31,30 @@ final class SalvageGuard {
 
   /** Returns a token that covers {@code position}. That of a kept plan would count as lost. */
   String formatSession(long position) {
-    boolean isLost = position < config.originPosition() && config.lineage().findSalvagePosition(position) != Positions.ORIGIN;
+    boolean isLost =
+        position < config.originPosition()
+            && config.lineage().findSalvagePosition(position) != Positions.ORIGIN;
     return Positions.formatPosition(isLost ? replica.getClockPosition() : position);
   }
 
-  /** Refuses a new ordinary flight in a damaged zone, or returns null if {@code plan} needs no check. */
-  @Nullable CompletableFuture<?> startFilingCheck(RequestContext context, Plan plan, EncodedPlan encoded) {
+  /**
+   * Refuses a new ordinary flight in a damaged zone, or returns null if {@code plan} needs no
+   * check.
+   */
+  @Nullable CompletableFuture<?> startFilingCheck(
+      RequestContext context, Plan plan, EncodedPlan encoded) {
     if (context.isResent() || plan.isEmergency() || !mayBeDamaged(encoded.id(), plan)) {
       return null;
     }
     return calls
-        .readDecidedPlans(context, PlanIdentity.listLookupIds(encoded, config.layouts().getAirspace()), ReadBound.ofSession(context.session()))
+        .readDecidedPlans(
+            context,
+            PlanIdentity.listLookupIds(encoded, config.layouts().getAirspace()),
+            ReadBound.ofSession(context.session()))
         .thenAccept(saved -> {
           if (saved.isEmpty() && mayBeDamaged(encoded.id(), plan)) {
-            throw createRefusal("only emergencies and lost flights, sent with resent=true, are filed there");
+            throw createRefusal(
+                "only emergencies and lost flights, sent with resent=true, are filed there");
           }
         });
   }
@@ -57,18 +67,21 @@ final class SalvageGuard {
   }
 
   private boolean mayBeDamaged(PlanId id, Plan plan) {
-    if (config.originPosition() != Positions.ORIGIN && replica.getConfigurationThrough() < config.originPosition()) {
+    if (config.originPosition() != Positions.ORIGIN
+        && replica.getConfigurationThrough() < config.originPosition()) {
       throw NodeStatus.createNotServingError("it has not loaded the restored plans");
     }
     DamagedZones damage = replica.getConfiguration().getDamagedZones();
     return !damage.equals(DamagedZones.NONE)
         && !plan.reservations().isEmpty()
-        && IntStream.of(Zones.listPlanZones(id, plan, List.of(), config.layouts().getAirspace())).anyMatch(damage::containsZone);
+        && IntStream.of(Zones.listPlanZones(id, plan, List.of(), config.layouts().getAirspace()))
+            .anyMatch(damage::containsZone);
   }
 
   private static RequestException createRefusal(String consequence) {
     return new RequestException(
         ErrorCode.UNAVAILABLE,
-        "the flight touches a damaged zone, in which a salvage may have lost plans; until the authority releases it, " + consequence);
+        "the flight touches a damaged zone, in which a salvage may have lost plans; until the authority releases it, "
+            + consequence);
   }
 }

@@ -4,6 +4,7 @@ import signal
 import time
 
 import pytest
+
 from cluster_harness import CELL, Cluster, Json, create_flight, create_plan, require
 
 

@@ -192,11 +192,11 @@ export class AirspacePage {
   }
 
   #showBusiestPlace() {
+    this.#trafficVersion++;
     this.#startMove(
       () => this.#sampleTraffic(this.#trafficVersion),
       ({ places: [place] }) => {
         if (!place) {
-          this.#trafficVersion++;
           throw new Error("No recent plan that you may read holds airspace.");
         }
         this.#showPlace(place);

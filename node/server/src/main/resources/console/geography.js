@@ -11,7 +11,7 @@ const MAX_NAMING_DISTANCE_METERS = 100_000;
 
 /** Within about this distance, population matters more than distance for naming a point. */
 const CITY_RADIUS_METERS = 10_000;
-const COORDINATES_PATTERN = /^([+-]?[\d.]+)[\s,;]+([+-]?[\d.]+)$/;
+const COORDINATES_PATTERN = /^([+-]?[\d.]+)°?(?:\s*([NS]))?[\s,;]+([+-]?[\d.]+)°?(?:\s*([EW]))?$/i;
 const CELL_PATTERN = /^[0-9a-f]{15}$/i;
 
 async function readFile(name) {
@@ -69,19 +69,36 @@ function normalizeName(name) {
     .replace(/[^\p{L}\p{N}]/gu, "");
 }
 
+function applyHemisphere(degrees, hemisphere) {
+  if (hemisphere && /^[+-]/.test(degrees)) {
+    throw new Error(
+      `Coordinate is "${degrees}${hemisphere}", expected a sign or a hemisphere, not both.`,
+    );
+  }
+  return /^[SW]$/i.test(hemisphere) ? `-${degrees}` : degrees.replace("+", "");
+}
+
 /** Converts a place name, coordinates or a cell to a `center` for /v1/grid. */
 export function parseLocation(text, { airspace, cluster }, cities) {
   const coordinates = text.match(COORDINATES_PATTERN);
-  if (coordinates || CELL_PATTERN.test(text)) {
-    return coordinates?.slice(1).join() ?? text;
+  if (coordinates) {
+    const [, lat, latSide, lng, lngSide] = coordinates;
+    return `${applyHemisphere(lat, latSide)},${applyHemisphere(lng, lngSide)}`;
+  }
+  if (CELL_PATTERN.test(text)) {
+    return text;
   }
   const expectedName = normalizeName(text);
   const hasName = ({ name, province = "" }) =>
     [name, name + province].some((candidate) => normalizeName(candidate) === expectedName);
   const place = cluster.topology.regions.find(hasName) ?? cities.find(hasName);
+  const networks = airspace.corridor_networks ?? [];
   const center = place
     ? formatCoordinates(place)
-    : airspace.corridor_networks?.find(hasName)?.corridors[0]?.cells[0];
+    : (
+        networks.find(hasName)?.corridors[0] ??
+        networks.flatMap(({ corridors }) => corridors).find(hasName)
+      )?.cells[0];
   if (!center) {
     throw new Error(`Location is "${text}", expected a city, a cell, or latitude and longitude.`);
   }

@@ -142,11 +142,12 @@ async function startConsole() {
   const { signal } = signInController;
   try {
     const { cluster, airspace } = await readLayout();
+    const identity = await readIdentity();
     await synchronizeClock();
     signal.throwIfAborted();
     // The monitor reports a node that does not answer.
     repeatWhileVisible(() => synchronizeClock().catch(() => undefined), signal);
-    const identity = readIdentity();
+
     setTabUser(identity.operator);
     saveToken();
     setCellResolution(airspace.cell_resolution);

@@ -26,6 +26,7 @@ import {
   createPlanBadge,
   describeReplacement,
   describeReview,
+  isReview,
   readEntry,
 } from "./plan-state.js";
 import { repeatWhileVisible } from "./polling.js";
@@ -111,8 +112,15 @@ async function createExplanation(id) {
   );
 }
 
+function describeTargets(entry) {
+  if (isReview(entry)) {
+    return "Reviews";
+  }
+  return entry.status === "admitted" ? "Replaces" : "Did not replace";
+}
+
 function createPlanCard(entry, airspace) {
-  const { id, status, plan } = entry;
+  const { id, plan } = entry;
   return createCard(
     "Plan",
     createDefinitions([
@@ -122,7 +130,7 @@ function createPlanCard(entry, airspace) {
       ["Filed", `${formatTime(entry.filed_at)} UTC`],
       ["Decided at", entry.decided_at && `${formatTime(entry.decided_at)} UTC`],
       ["Decided", DESCRIPTION_BY_PATH[entry.evidence?.path]],
-      [status === "admitted" ? "Replaces" : "Did not replace", createPlanLinks(plan.replaces)],
+      [describeTargets(entry), createPlanLinks(plan.replaces)],
       ["Active amendment", entry.current && createPlanLink(entry.current)],
     ]),
     createPartTable(plan, airspace),
@@ -179,7 +187,9 @@ export class PlanDetail {
         entry.replaced_by && createNotice(await describeReplacement(entry)),
         entry.closed?.length > 0 && describeClosures(entry),
         entry.review && createNotice(describeReview(entry.review)),
-        isExplainable && (await this.#loadExplanation(entry.id)).cloneNode(true),
+        isExplainable &&
+          !isReview(entry) &&
+          (await this.#loadExplanation(entry.id)).cloneNode(true),
       ),
       await createClosureCard(entry, this.#context, () => this.refreshPlan()),
       createPlanCard(isExplainable ? entry : { ...entry, evidence: undefined }, airspace),

@@ -39,6 +39,15 @@ async function listRecentSections() {
   ];
 }
 
+/** Removes case, accents and repeated spaces. Upper case has one sigma, unlike lower case. */
+function foldText(text) {
+  return text
+    .toUpperCase()
+    .normalize("NFKD")
+    .replace(/[\u0300-\u036f]/g, "")
+    .replace(/\s+/g, " ");
+}
+
 /** Tries the node's index of exact labels, then `listedEntries` by id, then the newest plans. */
 async function searchPlans({ text, operator }, listedEntries) {
   const idSuffix = text.toLowerCase().match(/^[….]*([0-9a-f]{8,})$/)?.[1];
@@ -49,7 +58,7 @@ async function searchPlans({ text, operator }, listedEntries) {
   let note;
   if (entries.length === 0) {
     const scanned = await listRecentPlans(SCANNED_PLAN_COUNT);
-    const containsText = (label, part) => label.toLowerCase().includes(part.toLowerCase());
+    const containsText = (label, part) => foldText(label).includes(foldText(part));
     entries = scanned.filter(
       (entry) =>
         hasId(entry) ||

@@ -61,7 +61,8 @@ export class QuarantinePage {
     };
     return (
       entry &&
-      (this.#identity.isAuthority || entry.operator === this.#identity.operator) &&
+      (this.#identity.isAuthority ||
+        (this.#identity.mayConstrain && entry.operator === this.#identity.operator)) &&
       (await needsReview(entry)) &&
       createReviewForm(entry, this.#outcome, onReview)
     );

@@ -1,4 +1,4 @@
-import { getToken, setToken } from "./api.js";
+import { callApi, setToken } from "./api.js";
 import {
   createCard,
   createElement,
@@ -13,22 +13,12 @@ const TOKEN_PATTERN = /^[\w-]+\.[\w-]+\.[\w-]+$/;
 /** Leaves room for the other headers within the node's limit of 16 KiB. */
 const MAX_TOKEN_LENGTH = 14_000;
 
-/**
- * Describes the caller from a token that the node has accepted. It selects what the pages offer;
- * the node enforces the scopes.
- */
-export function readIdentity() {
-  const token = getToken();
-  if (!token) {
-    return { operator: "authority", isAuthority: true, mayReadAll: true, mayConstrain: true };
-  }
-  const base64 = token.split(".")[1].replaceAll("-", "+").replaceAll("_", "/");
-  const bytes = Uint8Array.from(atob(base64), (character) => character.charCodeAt(0));
-  const claims = JSON.parse(new TextDecoder().decode(bytes));
-  const scopes = [claims.scope ?? claims.scp ?? []].flat().flatMap((scope) => scope.split(" "));
+/** Describes the caller. It selects what the pages offer; the node enforces the scopes. */
+export async function readIdentity() {
+  const { operator, scopes } = await callApi("/v1/identity");
   return {
-    operator: claims.sub,
-    scopes,
+    operator: operator ?? "authority",
+    scopes: operator === undefined ? undefined : scopes,
     isAuthority: scopes.includes("authority"),
     mayReadAll: scopes.includes("authority") || scopes.includes("read"),
     mayConstrain: scopes.includes("constraints"),

@@ -47,7 +47,7 @@ final class ConsoleFixture {
           "constraints",
           "ambulance",
           "emergency",
-          "admin",
+          "reader", "plans read", "admin",
           "configuration");
 
   final Instant slotStart = Instant.ofEpochSecond((Instant.now().getEpochSecond() / 60 + 600) * 60);

@@ -1,5 +1,7 @@
 package com.nightjar.skyway.cli.user;
 
+import java.util.List;
+import com.nightjar.skyway.model.Cells;
 import static com.nightjar.skyway.api.PlanStatus.ADMITTED;
 import static com.nightjar.skyway.api.PlanStatus.QUARANTINED;
 import static com.nightjar.skyway.cli.user.ConsoleFixture.QUARANTINED_CONSTRAINT;
@@ -121,11 +123,42 @@ final class ConsoleMessageTest {
         "revised as " + new PlanId(1, 2, 3),
         PlanStatus.EXCLUDED,
         "\"replaces\": [\"%s\"]".formatted(oldest));
-    fixture.getClient("inspector").reviewPlan(oldest, null);
+    PlanId reviewId = fixture.getClient("inspector").reviewPlan(oldest, null).review().id();
     fixture.signIn(browser, 0, "inspector", "quarantine");
     browser.waitForText("#queue .card:last-child", "oldest", "Dismissed by inspector");
-    browser.evaluateScript("location.hash = '#/plans'");
+    browser.evaluateScript("location.hash = '#/plans?id=%s'".formatted(reviewId));
+    assertThat(browser.waitForText("#plan-detail", "Reviews")).doesNotContain("Excluded");
     browser.waitForText("#plan-list .card:last-child", "Recently excluded", "None.");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"İZMİR-7, izmir", "ΟΔΟΣΑ-1, ΟΔΟΣ", "Zu\u0308rich  Nord, zürich nord"})
+  void searchIgnoresCaseAccentsAndRepeatedSpaces(String reference, String text) throws Exception {
+    PlanId id = quarantinePlan(reference);
+
+    fixture.signIn(browser, 0, "city", "plans?text=" + text);
+
+    browser.waitForText("#plan-list tr[data-key='%s']".formatted(id), "city");
+  }
+
+  @Test
+  void findsCorridorsAndCoordinatesWithHemispheres() throws Exception {
+    String cell = Cells.formatCell(Cells.H3.latLngToCell(32.777, -96.797, 9));
+    fixture.signIn(browser, 0, "city", "airspace");
+
+    for (String text : List.of("32.777N 96.797W", "32.777°, -96.797°")) {
+      browser.enterText("#location", "c1", Keys.ENTER);
+      browser.waitForText("#cell-panel", "Corridors");
+      browser.enterText("#location", text, Keys.ENTER);
+      browser.waitForText("#cell-panel", cell);
+    }
+  }
+
+  @Test
+  void describesOnlyScopesThatTheIssuerMayGrant() throws Exception {
+    fixture.signIn(browser, 0, "reader", "quarantine");
+
+    browser.waitForText("#queue", "You see only your own");
   }
 
   @Test

@@ -53,7 +53,8 @@ final class OutsideIssuer implements AutoCloseable {
     issuersJson =
         """
         [{"issuer": "url", "audience": "%1$s", "jwks_url": "https://127.0.0.1:%2$d/keys", "ca_file": "%3$s"},
-         {"issuer": "file", "audience": "%1$s", "jwks_file": "%4$s"}]
+         {"issuer": "file", "audience": "%1$s", "jwks_file": "%4$s",
+          "privileged_scopes": ["authority", "configuration"]}]
         """
             .formatted(
                 AUDIENCE,

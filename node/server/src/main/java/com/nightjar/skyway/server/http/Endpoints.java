@@ -1,5 +1,8 @@
 package com.nightjar.skyway.server.http;
 
+import com.nightjar.skyway.server.security.Caller;
+import com.nightjar.skyway.api.IdentityAnswer;
+import com.nightjar.skyway.server.security.Scope;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.nightjar.skyway.analysis.explanation.ExplanationJson;
 import com.nightjar.skyway.api.AnswerJson;
@@ -187,7 +190,8 @@ final class Endpoints {
               .statuses()
               .collectStatuses(request.head().getHeader(HttpHeaderNames.AUTHORIZATION))
               .thenApplyAsync(Endpoints::createSuccess, services.workers());
-      case GET_GRID -> getGrid(request, context);
+      case GET_IDENTITY -> returnJson(AnswerJson.formatAnswer(describeCaller(context.caller())));
+ case GET_GRID -> getGrid(request, context);
       case GET_STATUS -> returnJson(AnswerJson.formatAnswer(services.statuses().getStatus()));
       case GET_RECOVERY -> returnJson(AnswerJson.formatAnswer(services.recovery().getRecovery()));
       case SUBMIT_STATEMENT -> submitStatement(request, context);
@@ -503,5 +507,9 @@ final class Endpoints {
   private static CompletableFuture<Response> returnJson(byte[] json) {
     return CompletableFuture.completedFuture(
         Response.createComplete(200, HttpHeaderValues.APPLICATION_JSON, json));
+  }
+
+  private static IdentityAnswer describeCaller(Caller caller) {
+    return new IdentityAnswer(caller.operator(), caller.scopes().stream().map(Scope::getApiName).sorted().toList());
   }
 }

@@ -58,6 +58,7 @@ enum Route {
   GET_LAYOUTS("GET", LayoutStep.PATH),
   RUN_LAYOUT_STEP("POST", LayoutStep.PATH),
   GET_LAYOUT_PROGRESS("GET", LayoutStep.PATH + "/progress"),
+  GET_IDENTITY("GET", "/v1/identity"),
   GET_GRID("GET", "/v1/grid", "center", "rings"),
   GET_STATUS("GET", "/v1/status"),
   GET_RECOVERY("GET", "/v1/recovery"),

@@ -47,7 +47,9 @@ final class ConsoleFixture {
           "constraints",
           "ambulance",
           "emergency",
-          "reader", "plans read", "admin",
+          "reader",
+          "plans read",
+          "admin",
           "configuration");
 
   final Instant slotStart = Instant.ofEpochSecond((Instant.now().getEpochSecond() / 60 + 600) * 60);

@@ -1,7 +1,5 @@
 package com.nightjar.skyway.cli.user;
 
-import java.util.List;
-import com.nightjar.skyway.model.Cells;
 import static com.nightjar.skyway.api.PlanStatus.ADMITTED;
 import static com.nightjar.skyway.api.PlanStatus.QUARANTINED;
 import static com.nightjar.skyway.cli.user.ConsoleFixture.QUARANTINED_CONSTRAINT;
@@ -10,10 +8,12 @@ import static com.nightjar.skyway.cli.user.ConsoleFixture.formatFlight;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.api.PlanStatus;
+import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.PlanId;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;

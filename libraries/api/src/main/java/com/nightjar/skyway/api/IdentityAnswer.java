@@ -2,6 +2,7 @@ package com.nightjar.skyway.api;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /**
  * What a token grants, which may be less than it claims.
  *

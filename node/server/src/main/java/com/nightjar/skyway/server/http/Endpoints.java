@@ -1,8 +1,5 @@
 package com.nightjar.skyway.server.http;
 
-import com.nightjar.skyway.server.security.Caller;
-import com.nightjar.skyway.api.IdentityAnswer;
-import com.nightjar.skyway.server.security.Scope;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.nightjar.skyway.analysis.explanation.ExplanationJson;
 import com.nightjar.skyway.api.AnswerJson;
@@ -12,6 +9,7 @@ import com.nightjar.skyway.api.ClearanceAnswer;
 import com.nightjar.skyway.api.ClosedArea;
 import com.nightjar.skyway.api.Consistency;
 import com.nightjar.skyway.api.FlightAnswer;
+import com.nightjar.skyway.api.IdentityAnswer;
 import com.nightjar.skyway.api.ListingAnswer;
 import com.nightjar.skyway.api.OccupancyAnswer;
 import com.nightjar.skyway.api.PlanReader;
@@ -30,6 +28,8 @@ import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.replica.NodeStatus;
 import com.nightjar.skyway.server.flight.AmendCall;
 import com.nightjar.skyway.server.flight.AmendService;
+import com.nightjar.skyway.server.security.Caller;
+import com.nightjar.skyway.server.security.Scope;
 import com.nightjar.skyway.server.service.ApiConfig;
 import com.nightjar.skyway.server.service.ApiServices;
 import com.nightjar.skyway.server.service.FlightRequest;
@@ -191,7 +191,7 @@ final class Endpoints {
               .collectStatuses(request.head().getHeader(HttpHeaderNames.AUTHORIZATION))
               .thenApplyAsync(Endpoints::createSuccess, services.workers());
       case GET_IDENTITY -> returnJson(AnswerJson.formatAnswer(describeCaller(context.caller())));
- case GET_GRID -> getGrid(request, context);
+      case GET_GRID -> getGrid(request, context);
       case GET_STATUS -> returnJson(AnswerJson.formatAnswer(services.statuses().getStatus()));
       case GET_RECOVERY -> returnJson(AnswerJson.formatAnswer(services.recovery().getRecovery()));
       case SUBMIT_STATEMENT -> submitStatement(request, context);
@@ -510,6 +510,7 @@ final class Endpoints {
   }
 
   private static IdentityAnswer describeCaller(Caller caller) {
-    return new IdentityAnswer(caller.operator(), caller.scopes().stream().map(Scope::getApiName).sorted().toList());
+    return new IdentityAnswer(
+        caller.operator(), caller.scopes().stream().map(Scope::getApiName).sorted().toList());
   }
 }

@@ -180,3 +180,11 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} rejects peer connections."
           description: "Its log has the reason: another cluster's configuration, or a wrong or expired certificate."
+
+      - alert: SkywayBbrMissing
+        expr: skyway_peer_bbr_available == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot use BBR, so a little packet loss would limit its links to a few Mbit/s."
+          description: "Install deploy/skyway-modules.conf on its host, run modprobe tcp_bbr, and restart the node."

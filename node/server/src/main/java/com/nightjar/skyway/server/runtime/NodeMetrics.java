@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.runtime;
 
+import com.nightjar.skyway.server.transport.CongestionControl;
 import com.nightjar.skyway.engine.EngineStatistics;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Topology;
@@ -91,6 +92,7 @@ final class NodeMetrics {
   }
 
   void registerTransport(PeerListener listener) {
+addGauge("peer.bbr.available", _ -> CongestionControl.isBbrAvailable() ? 1 : 0);
     for (TransportCounter counter : TransportCounter.values()) {
       addCounter(
           "peer." + counter.name().toLowerCase(Locale.ROOT), _ -> listener.getCount(counter));

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.service;
 
+import com.nightjar.skyway.server.transport.CongestionControl;
 import com.nightjar.skyway.engine.EngineStatistics;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Topology;
@@ -30,6 +31,7 @@ public record StatusAnswer(
     long configurationVersion,
     int waitingRequestCount,
     MemoryLevel diskLevel,
+boolean bbrAvailable,
     ReplicationStatus replication,
     EngineStatistics engine,
     Map<String, Long> counters,
@@ -60,6 +62,7 @@ public record StatusAnswer(
         configurationVersion,
         status.waitingRequestCount(),
         status.memory().ownDiskLevel(),
+CongestionControl.isBbrAvailable(),
         status.replication(),
         status.engine(),
         counters,

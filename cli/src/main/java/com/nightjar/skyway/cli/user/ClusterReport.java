@@ -106,8 +106,12 @@ record ClusterReport(int servingCount, boolean hasMajority, List<NodeReport> nod
             "region %s: %s is slow; verdicts wait %d ms for it, and %d ms for the median node"
                 .formatted(node.region(), node.name(), delayMillis, usualMillis));
       }
-      if (node.status() instanceof JsonNode status && !status.path("bbr_available").asBoolean(true) && listGroup(node).size() > 1) {
-        problems.add("region %s: %s lacks BBR, so packet loss limits its links; load the kernel module tcp_bbr, and restart it".formatted(node.region(), node.name()));
+      if (node.status() instanceof JsonNode status
+          && !status.path("bbr_available").asBoolean(true)
+          && listGroup(node).size() > 1) {
+        problems.add(
+            "region %s: %s lacks BBR, so packet loss limits its links; load the kernel module tcp_bbr, and restart it"
+                .formatted(node.region(), node.name()));
       }
     }
     return problems;

@@ -60,10 +60,14 @@ class ClusterReportTest {
     ClusterReport report = createReport(new int[][] {{0, 30, 50}, {30, 0, 40}, {50, 40, 0}});
     ((ObjectNode) report.nodes().getLast().status()).put("bbr_available", false);
 
-    assertThat(report.listPeerProblems()).singleElement().asString().startsWith("region c: c-0 lacks BBR");
+    assertThat(report.listPeerProblems())
+        .singleElement()
+        .asString()
+        .startsWith("region c: c-0 lacks BBR");
   }
 
-  @Test void namesTheSlowRegion() {
+  @Test
+  void namesTheSlowRegion() {
     ClusterReport report = createReport(new int[][] {{0, 330, 50}, {330, 0, 340}, {50, 340, 0}});
     assertThat(report.listPeerProblems())
         .singleElement()

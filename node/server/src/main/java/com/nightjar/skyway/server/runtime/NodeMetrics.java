@@ -1,12 +1,12 @@
 package com.nightjar.skyway.server.runtime;
 
-import com.nightjar.skyway.server.transport.CongestionControl;
 import com.nightjar.skyway.engine.EngineStatistics;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.replica.MemoryLevel;
 import com.nightjar.skyway.replica.NodeStatus;
 import com.nightjar.skyway.replication.ReplicationStatus.StreamStatus;
+import com.nightjar.skyway.server.transport.CongestionControl;
 import com.nightjar.skyway.server.transport.PeerListener;
 import com.nightjar.skyway.server.transport.TransportCounter;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -92,7 +92,7 @@ final class NodeMetrics {
   }
 
   void registerTransport(PeerListener listener) {
-addGauge("peer.bbr.available", _ -> CongestionControl.isBbrAvailable() ? 1 : 0);
+    addGauge("peer.bbr.available", _ -> CongestionControl.isBbrAvailable() ? 1 : 0);
     for (TransportCounter counter : TransportCounter.values()) {
       addCounter(
           "peer." + counter.name().toLowerCase(Locale.ROOT), _ -> listener.getCount(counter));

@@ -1,12 +1,12 @@
 package com.nightjar.skyway.server.service;
 
-import com.nightjar.skyway.server.transport.CongestionControl;
 import com.nightjar.skyway.engine.EngineStatistics;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.replica.MemoryLevel;
 import com.nightjar.skyway.replica.NodeStatus;
 import com.nightjar.skyway.replication.ReplicationStatus;
+import com.nightjar.skyway.server.transport.CongestionControl;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -31,7 +31,7 @@ public record StatusAnswer(
     long configurationVersion,
     int waitingRequestCount,
     MemoryLevel diskLevel,
-boolean bbrAvailable,
+    boolean bbrAvailable,
     ReplicationStatus replication,
     EngineStatistics engine,
     Map<String, Long> counters,
@@ -62,7 +62,7 @@ boolean bbrAvailable,
         configurationVersion,
         status.waitingRequestCount(),
         status.memory().ownDiskLevel(),
-CongestionControl.isBbrAvailable(),
+        CongestionControl.isBbrAvailable(),
         status.replication(),
         status.engine(),
         counters,

@@ -80,7 +80,6 @@ def test_read_of_a_twice_amended_flight_names_a_current_amendment():
                 assert status != 200 or answer.get("current") in (first_id, second_id), (query, answer)
 
 
-@pytest.mark.known_bug("feed-redacts-own-amendment")
 def test_local_inquiry_does_not_wait_for_the_home_shard_of_an_amendment():
     with start_warm_cluster() as (cluster, start):
         cells, other_cells = cluster.group_cells_by_shard(CELLS)

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param replaced the caller's plans that {@code plan} withdrew, or null in a progress event
  * @param covered the caller's active flights under a closure of {@code plan}, or null in a progress
  *     event
- * @param cursor the position and what was sent early above it, or null if nothing was
+ * @param cursor the id, or null if that is {@code position}
  */
 public record FeedEvent(
     Type type,

@@ -111,7 +111,7 @@ public final class FeedService {
       RequestContext context, @Nullable String after) {
     context.caller().authorizeReading();
     long start = FeedCursor.parseStart(after);
-    FeedCursor cursor = FeedCursor.parseCursor(after);
+    
     ArchivedRange archived = replica.getArchivedRange();
     if (after != null && !after.isEmpty() && start < archived.getCutoffPosition()) {
       throw archived.createError(
@@ -132,7 +132,6 @@ public final class FeedService {
           return new Subscription(
               context,
               after == null || after.isEmpty() ? result.through() : start,
-              cursor,
               subscribers.reserveAmount(context.account(), 1));
         });
   }
@@ -170,16 +169,16 @@ public final class FeedService {
     private final EarlyNotices earlyNotices;
 
     /**
-     * The poll in progress, which owns {@link #position}, {@link #cursor} and {@link #events}. It
+     * The poll in progress, which owns {@link #position} and {@link #events}. It
      * may wait long enough to be tenured, and as its value the events would then survive every
      * young collection.
      */
     private @Nullable CompletableFuture<?> poll;
 
     private long position;
-    private FeedCursor cursor;
+    
 
-    /** It has the position and cursor before the poll in progress. */
+    /** It has the position before the poll in progress. */
     private FeedEvent progressEvent;
 
     /** When a poll last was able to find new withdrawals. */
@@ -193,14 +192,13 @@ public final class FeedService {
     private List<FeedEvent> events = List.of();
 
     private Subscription(
-        RequestContext context, long position, FeedCursor cursor, Runnable releaseQuota) {
-      this.cursor = cursor;
+        RequestContext context, long position, Runnable releaseQuota) {
       this.context = context;
       this.position = position;
       this.releaseQuota = releaseQuota;
       caller = context.caller();
       progressEvent = createProgressEvent();
-      earlyNotices = new EarlyNotices(caller, cursor, after -> readOwnPage(after, UNORDERED));
+      earlyNotices = new EarlyNotices(caller, after -> readOwnPage(after, UNORDERED));
       liveContext =
           new RequestContext(
               caller,
@@ -243,8 +241,7 @@ public final class FeedService {
           Positions.formatPosition(position),
           null,
           null,
-          null,
-          cursor.formatCursor(position));
+          null, /* cursor= */ null);
     }
 
     private boolean hasEvents() {
@@ -375,14 +372,6 @@ public final class FeedService {
                   caller.mayReadAll() || caller.mayManageFlights() || concernsConstraints(notice))
               .toList();
       long resumePosition = position;
-      List<FeedCursor> cursors = new ArrayList<>(notices.size());
-      for (FeedPage.Notice notice : notices) {
-        cursor =
-            notice.record().getPosition() > position && !earlyNotices.needsRepetition(notice)
-                ? cursor.withNotice(notice, position)
-                : cursor;
-        cursors.add(cursor);
-      }
       return disclosure
           .redactRecords(
               isLive ? liveContext : context,
@@ -402,8 +391,7 @@ public final class FeedService {
                             !notice.covered().isEmpty()
                                 || notice.record().decided().plan().decodePlan().isContingency()),
                         List.copyOf(notice.replaced()),
-                        List.copyOf(notice.covered()),
-                        cursors.get(index).formatCursor(eventPosition));
+                        List.copyOf(notice.covered()), /* cursor= */ null);
                   }));
     }
 

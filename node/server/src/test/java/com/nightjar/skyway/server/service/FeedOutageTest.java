@@ -90,20 +90,23 @@ class FeedOutageTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void repeatsNoEarlyWithdrawalOnNewConnection(boolean hasOutageEnded) {
-    PlanId second = savePlan("acme", "\"reservations\": [{\"layers\": [2], " + formatArea() + "}]");
+  void repeatsEarlyWithdrawalWithItsKeyOnNewConnection(boolean hasOutageEnded) {
     FeedService.Subscription feed = openFeed(Scope.PLANS);
     replica.stallListings(/* hasStableMajority= */ true);
     withdrawFlight();
-    String id = readPlanEvent(feed).getId();
-    assertThat(readEvent(feed).getId()).isEqualTo(id);
+    FeedEvent early = readPlanEvent(feed);
+    assertThat(early.getId()).isEqualTo(early.position()).isLessThan(early.plan().position());
+    assertThat(readEvent(feed).getId()).isEqualTo(early.getId());
     feed.close();
-    savePlan("faa", "\"replaces\": [\"" + second + "\"]");
     if (hasOutageEnded) {
       replica.resumeListings();
     }
 
-    assertThat(readPlanEvent(openFeed(Scope.PLANS, id)).replaced()).containsExactly(second);
+    // 0.3.0 appended the fingerprints of early events to an id.
+String after = early.getId() + (hasOutageEnded ? "." + early.plan().position() + ".N5v5Dojw" : "");
+FeedEvent repeated = readPlanEvent(openFeed(Scope.PLANS, after));
+    assertThat(repeated.plan().position()).isEqualTo(early.plan().position());
+    assertThat(repeated.replaced()).containsExactly(flight).isEqualTo(early.replaced());
   }
 
   @ParameterizedTest

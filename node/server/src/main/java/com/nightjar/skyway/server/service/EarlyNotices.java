@@ -29,7 +29,7 @@ final class EarlyNotices {
   private static final int RESCAN_PAUSE_FACTOR = 10;
 
   private final Caller caller;
-  
+
   private final LongFunction<CompletableFuture<FeedPage>> readPageAfter;
   private final NavigableMap<Long, Set<PlanId>> sentIdsByPosition = new TreeMap<>();
   private final NavigableSet<Long> prematurePositions = new TreeSet<>();
@@ -40,12 +40,8 @@ final class EarlyNotices {
   private long pollDueNanos = System.nanoTime();
   private boolean lacksPartition;
 
-  
-  EarlyNotices(
-      Caller caller,
-      
-      LongFunction<CompletableFuture<FeedPage>> readPageAfter) {
-    
+  EarlyNotices(Caller caller, LongFunction<CompletableFuture<FeedPage>> readPageAfter) {
+
     this.caller = caller;
     this.readPageAfter = readPageAfter;
   }
@@ -82,8 +78,8 @@ final class EarlyNotices {
   /** Returns false also if a flight under a closure was undecided or unreadable at the time. */
   boolean wasSent(FeedPage.Notice notice) {
     return sentIdsByPosition.get(notice.record().getPosition()) instanceof Set<PlanId> ids
-            && ids.containsAll(notice.replaced())
-            && ids.containsAll(notice.covered());
+        && ids.containsAll(notice.replaced())
+        && ids.containsAll(notice.covered());
   }
 
   /**

@@ -1,27 +1,21 @@
 package com.nightjar.skyway.server.service;
 
-import com.nightjar.skyway.model.BinaryWriter;
-import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.server.cluster.Lineage;
-import java.nio.ByteBuffer;
-import java.util.Base64;
-import java.util.List;
 import java.util.Objects;
-import java.util.UUID;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The id of a feed's event: a position, and within a salvaged range the position of that salvage. */
+/**
+ * The id of a feed's event: a position, and within a salvaged range the position of that salvage.
+ */
 public final class FeedCursor {
   private static final String SALVAGE_SEPARATOR = "~";
 
   private FeedCursor() {}
 
-  /** Returns the position of the parameter {@code after}. An id of 0.3.0 may continue after a dot. */
+  /**
+   * Returns the position of the parameter {@code after}. An id of 0.3.0 may continue after a dot.
+   */
   public static long parseStart(@Nullable String after) {
     return RequestContext.parseSession("after", splitCursor(after)[0].split("(?<=.)[.]", 2)[0]);
   }
@@ -45,5 +39,4 @@ public final class FeedCursor {
   private static String[] splitCursor(@Nullable String after) {
     return Objects.requireNonNullElse(after, "").split(SALVAGE_SEPARATOR, 2);
   }
-
 }

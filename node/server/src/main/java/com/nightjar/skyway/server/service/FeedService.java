@@ -14,7 +14,6 @@ import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadBound;
 import com.nightjar.skyway.replica.ReadResult;
 import com.nightjar.skyway.server.security.Caller;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -111,7 +110,7 @@ public final class FeedService {
       RequestContext context, @Nullable String after) {
     context.caller().authorizeReading();
     long start = FeedCursor.parseStart(after);
-    
+
     ArchivedRange archived = replica.getArchivedRange();
     if (after != null && !after.isEmpty() && start < archived.getCutoffPosition()) {
       throw archived.createError(
@@ -169,14 +168,12 @@ public final class FeedService {
     private final EarlyNotices earlyNotices;
 
     /**
-     * The poll in progress, which owns {@link #position} and {@link #events}. It
-     * may wait long enough to be tenured, and as its value the events would then survive every
-     * young collection.
+     * The poll in progress, which owns {@link #position} and {@link #events}. It may wait long
+     * enough to be tenured, and as its value the events would then survive every young collection.
      */
     private @Nullable CompletableFuture<?> poll;
 
     private long position;
-    
 
     /** It has the position before the poll in progress. */
     private FeedEvent progressEvent;
@@ -191,8 +188,7 @@ public final class FeedService {
     private long progressNanos;
     private List<FeedEvent> events = List.of();
 
-    private Subscription(
-        RequestContext context, long position, Runnable releaseQuota) {
+    private Subscription(RequestContext context, long position, Runnable releaseQuota) {
       this.context = context;
       this.position = position;
       this.releaseQuota = releaseQuota;
@@ -241,7 +237,8 @@ public final class FeedService {
           Positions.formatPosition(position),
           null,
           null,
-          null, /* cursor= */ null);
+          null,
+          /* cursor= */ null);
     }
 
     private boolean hasEvents() {
@@ -391,7 +388,8 @@ public final class FeedService {
                             !notice.covered().isEmpty()
                                 || notice.record().decided().plan().decodePlan().isContingency()),
                         List.copyOf(notice.replaced()),
-                        List.copyOf(notice.covered()), /* cursor= */ null);
+                        List.copyOf(notice.covered()),
+                        /* cursor= */ null);
                   }));
     }
 

@@ -103,8 +103,9 @@ class FeedOutageTest {
     }
 
     // 0.3.0 appended the fingerprints of early events to an id.
-String after = early.getId() + (hasOutageEnded ? "." + early.plan().position() + ".N5v5Dojw" : "");
-FeedEvent repeated = readPlanEvent(openFeed(Scope.PLANS, after));
+    String after =
+        early.getId() + (hasOutageEnded ? "." + early.plan().position() + ".N5v5Dojw" : "");
+    FeedEvent repeated = readPlanEvent(openFeed(Scope.PLANS, after));
     assertThat(repeated.plan().position()).isEqualTo(early.plan().position());
     assertThat(repeated.replaced()).containsExactly(flight).isEqualTo(early.replaced());
   }

@@ -66,6 +66,7 @@ The two `recovery-model-*.patch` files are separate changes to the C++ model of 
 | | [stored-identity](stored-identity.md) | How are foreign or missing files recognized? |
 | | [retention](retention.md) | When was a plan filed, and how are old plans archived? |
 | Interfaces | [http-api](http-api.md) | What does a request cost? |
+| | [safe-defaults](safe-defaults.md) | Which defaults leaked, and what replaces them? |
 | | [tls-cost](tls-cost.md) | What do TLS and tokens cost, and which TLS library is cheapest? |
 | | [listing-pages](listing-pages.md) | Where may a page of the listing end? |
 | | [read-path](read-path.md) | How do heavy reads stay out of verdicts? |
@@ -77,6 +78,7 @@ The two `recovery-model-*.patch` files are separate changes to the C++ model of 
 | | [client-multiplexing](client-multiplexing.md) | How does the client avoid multiplying connections and retries? |
 | | [conservative-cover](conservative-cover.md) | How do shapes become cells without missing one? |
 | | [import-margins](import-margins.md) | How wide are the margins around a flight? |
+| | [import-guesses](import-guesses.md) | What does the importer do where a file leaves something open? |
 | | [import-allow-lists](import-allow-lists.md) | Why does the importer refuse unknown content? |
 | | [console](console.md) | How does the console work without libraries or outside network? |
 | Measurement | [baseline](baseline.md) | What did the first working version reach? |

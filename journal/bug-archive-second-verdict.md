@@ -1,7 +1,7 @@
 # A hand-made archive change could give an amendment a second verdict
 
 Reports: known 4
-Status: partly fixed
+Status: fixed
 
 A [review](protocol-review.md) had read it in the code. An amendment within what its target holds has no filing deadline. If a change kept the target and removed
 the excluded amendment, a resend would be decided again. `skyway archive` keeps such plans, but the node checked only those that were excluded for an inactive target.
@@ -30,3 +30,8 @@ And, by reading the code: if one plan withdrew archived flights of several opera
 
 No node can mend the first limit. Of the plans that 0.2.0 removed, it has only counts and a digest, which is a sum of hashes. Those tell neither whether an id was among them, nor its status or position.
 So an answer needs the archive files, which only the administrator has, and the restore is the command that reads them. Importing them into a running cluster would save that downtime, but not the manual step; we have not built it.
+
+## In 0.4.0
+
+The restore is now a required upgrade step, which `test_upgrades.py` follows. Until then a resend gets 410 and no second verdict, and a 404 says that the plan may be in such an archive.
+We did not turn that 404 into 410: every poll for a plan that was never saved would get it. The replayed feed across a changed layout is still only reasoned.

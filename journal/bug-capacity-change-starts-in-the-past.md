@@ -1,7 +1,7 @@
 # After a downtime, a capacity change starts in the past
 
 Reports: rules 15, layout 19, final record 2
-Status: partly fixed
+Status: fixed
 
 Independent testers (models) of the rules and of configuration changes lowered a capacity after a downtime, before `confirm-time`. The change was
 refused because of a flight that had ended hours ago.
@@ -19,3 +19,8 @@ Test: `ExitCodeClusterTest.capacityChangeStartsAtServiceTimeWhilePositionsLag`. 
 a change to capacity 0 was admitted over a future flight, and left its cell open. That is worse than an exclusion, so it is undone, together with its field.
 The nodes see the same clocks and logs after a downtime as after such an error, so no verdict is right in both cases until an operator confirms the time.
 `config airspace` keeps [that risk](bug-fast-clocks-postpone-capacity-change.md) for a change with conflicts.
+
+## In 0.4.0
+
+Since no verdict is right in both cases, none is given: while positions lag, a new change that has conflicts and no `start` gets 503, which names `confirm-time`.
+The command's retry is deleted. Both tests of `test_clocks.py` failed before.

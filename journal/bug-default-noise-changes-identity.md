@@ -1,7 +1,7 @@
 # The default noise level changes a plan's identity
 
 Reports: backup 11, backup 13, known 9, reviews 3
-Status: partly fixed
+Status: fixed
 
 An independent tester (a model) of backups lowered `default_noise_db` from 70 to 65. A flight of 65 dB then got the verdict of the same flight at 70
 dB, and a resent flight that stated the old default was booked again. After the upgrade from 0.1.0, a flight of 70 dB was taken for its silent twin (a
@@ -30,3 +30,8 @@ with 70 dB must be the same plan in the first, and another plan in the second.
 We checked that on a cluster that 0.2.0 had reconfigured. Neither the successor's history nor its identity files nor its cluster directory have the old level; only the predecessor's `airspace.json` does, and nothing
 refers to that directory. Taking every higher stated level for the old default would give a flight of 75 dB the admission of one that counted as 70. Adding `earlier_noise_defaults` to the file by hand
 did not help either: a node refuses an edited airspace.
+
+## In 0.4.0
+
+Only the administrator has the old level, so `reconfigure airspace` now accepts stated `earlier_noise_defaults`, and that is an upgrade step. `test_upgrades.py` follows it.
+The upgrade cannot stop by itself: such a cluster looks like any other that 0.2.0 restored or reconfigured.

@@ -12,3 +12,7 @@ An independent tester (a model) of the rules suspected this. With most clocks 3 
 **Test.** `lab/known-bugs/backup/fast_clocks_postpone_capacity_change.py --command --no-conflict` failed before.
 
 **Cost.** While positions lag, a change with conflicts also saves an excluded plan.
+
+## In 0.4.0
+
+The command no longer retries from the service time, which [ends the remaining risk](bug-capacity-change-starts-in-the-past.md).

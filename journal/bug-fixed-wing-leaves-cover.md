@@ -1,7 +1,7 @@
 # A fixed wing left its cells and layers
 
 Reports: files 20, known 12
-Status: partly fixed
+Status: fixed
 
 Found by an independent tester (a model) of the importers. A reversal ended 160 m from the track where 95 m were held, and a `.waypoints` file lacked
 the climb along the launch heading. It was already known that the vertical margin is below the error of a fixed wing, and that `hoehe` got only a
@@ -19,3 +19,7 @@ that grew from 169 to 1,585 triples. The import now reports the airframe that it
 `lower_limit` stays unread, but its polygon takes all layers.
 
 Tests: `MissionCoverTest` and `AttributeCheckTest`. Cost: a wider cover, and so a new plan id. A fixed wing now holds at least two layers of 30 m.
+
+## In 0.4.0
+
+Every airframe is now [covered by default](import-guesses.md). An unknown attribute of a route remains a stated limit.

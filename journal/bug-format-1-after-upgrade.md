@@ -1,7 +1,7 @@
 # After the upgrade from 0.1.0: foreign files, and a pending plan with a long search
 
 Reports: known 10
-Status: partly fixed
+Status: fixed
 
 The authors of [the stored identity](stored-identity.md) and [the solver's bound](corridor-solver.md) had noted both.
 
@@ -26,3 +26,8 @@ unfinished plan pending for ever, and with it the listings and backups. A higher
 
 We then tried a build with practically no limit. It kept the verdict in `long_search_changes_verdict_in_upgrade.py`. But with "exactly 10 of 20" on 30 sets of 60 corridors, which 0.1.0 had left undecided, the upgraded node
 reported a stalled partition and did not serve before the script gave up. With the limit, it served after 5 s. We kept the limit: the attempt exchanged one changed verdict for an outage that every restart repeats.
+
+## In 0.4.0
+
+The node now stops before it reports or stores such a quarantine, and names the plan (`Format1QuarantineGuard`). The administrator lets 0.1.0 store the verdict, or accepts the
+quarantine by its id. It also stops for an unstored plan that 0.1.0 had quarantined by size, which is needless but safe.

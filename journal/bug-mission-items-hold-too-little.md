@@ -14,3 +14,7 @@ An independent tester (a model), area clients and importers, compared covers wit
 **Test.** `holdsOnTheEdgeOfACircleWithoutAPosition`, `circlesToTheAltitudeOfAVtolApproach` and `continuesTheClimbAndTheDescentOfAFixedWingAfterAShortLeg` of `MissionCoverTest` failed before.
 
 **Cost.** A wider cover, and so new ids. An approach that only the autopilot's `Q_OPTIONS` selects is not in the file, and is not covered.
+
+## In 0.4.0
+
+The approach that `Q_OPTIONS` selects is [covered](import-guesses.md).

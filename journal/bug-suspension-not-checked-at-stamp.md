@@ -22,3 +22,9 @@ those in flight 503. The request between nodes has 8 more bytes.
 
 The promise check found a regression of this fix: a change of the token keys gave every operator's plans in flight 503. The node now authorizes such a request again, and
 sends it once more (`FinalRefusalTest.authorizesPlanAgainAfterConcurrentChangeOfAccess`). A node that has not yet applied the change still answers 503.
+
+## In 0.4.0
+
+A node that was cut off for under 1.5 s could still save a plan that was sent after the suspension's answer. That answer now waits until the change is 2 s old, by which
+time a node has either received it or stopped proposing. A round trip for each plan would have closed the gap too, but on the main path.
+Test: `test_briefly_isolated_node_saves_no_plan_that_is_sent_after_a_suspension`.

@@ -1,7 +1,7 @@
 # A token from a fast clock survives its revocation
 
 Reports: known 17
-Status: partly fixed
+Status: fixed
 
 The project's earlier reviews recorded this.
 `revoke-tokens` misses a token whose issuer's clock was ahead.
@@ -22,3 +22,10 @@ Without its peers it cannot tell that key from the administrator's, who needs th
 **Test.** `ClientClockTest` and `FinalRefusalTest`. `lab/known-bugs/run.py token-of-fast-clock-survives-revocation` expects the two remaining failures.
 
 **Cost.** `skyway token` contacts the cluster, and waits some seconds if its nodes are silent or recovering. After a revocation, an issuer whose clock is over 5 s ahead must be corrected.
+
+## In 0.4.0
+
+`revoke-tokens` now also raises the operator's `token_generation`, which the cluster's own tokens must reach. No clock affects it. The `iat` check stays for outside issuers and for
+settings that programs post. The cost: a token that is signed offline after a revocation needs `--generation`. `test_tokens.py` failed before.
+
+The two impossible cases above, an outside issuer's unseen token and an isolated empty node, are limits in docs/security.md.

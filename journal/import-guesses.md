@@ -1,0 +1,36 @@
+# What does the importer do where a file leaves something open?
+
+Independent testers (models) found five imports that reserved or closed too little with exit code 0. Each had a warning, and a warning reaches nobody in
+a pipeline. So we went through every warning, with one rule: a guess that could hold too little must cover both cases, or be refused with the option that settles it.
+No autopilot was run. `UnstatedSettingsTest` has the cases.
+
+| guess | decision | rejected |
+|---|---|---|
+| A download is complete | `PageCheck` reports a continuation marker, or a total above the file's count, as `NOT CLOSED` | Refusing the file: its own zones would stay open too |
+| A DJI or Litchi mission takes off at its first waypoint | Refused until `--take-off-point` | Covering: the point can be anywhere. Accepting a closed loop: it says nothing on where the pilot stands |
+| A Litchi mission lands at its last waypoint | A landing that may take no time, then a return. `--finish-action` narrows it | Litchi's hover, reverse and back-to-first never land, so no plan covers them |
+| A MAVLink file without an airframe is a rotorcraft's | All airframes are covered. `--airframe` narrows it | The earlier inference from pitch and speed, which two equal files defeat. Its removal took five airframe states down to three |
+| A VTOL lands and takes off as its item says | The approach and the horizontal take-off that `Q_OPTIONS` can select are covered | |
+| A fixed wing lands at once after its return | 300 s of circling, or until `--end` | Refusing: that would refuse nearly every `.waypoints` file. The pilot ends the circling, so no duration is certain |
+| One ground elevation suits all zones | Only within 2 km. Otherwise such zones close all layers, and `--ground-variation-m` narrows that | Reporting only skipped zones: a valley zone's upper limit comes out too low in the same way |
+| A GPX route's timestamps are flight times | Refused with `--start` alone. Without `--start`, creation times are past, and the cluster refuses them | |
+| A point inside a zone is a label | `NOT CLOSED` if it has a positive number under an unknown name | More word lists: they never end |
+
+The price of the airframe rule was measured earlier: a public copter mission grew from 169 to 1,585 triples. One option gives the old size back, and nothing gives back a missed fixed wing.
+
+## The pipeline's exit code
+
+`import | submit` returned 0 although a zone stayed open, because a shell reports the last command.
+
+- Printing no plan would fail `submit`, but one bad zone would then keep a country's zones open.
+- A last line with the error would break programs that read each line as a plan.
+- So each plan carries `import_errors`, which is no part of its id. `submit` files the plans, and then exits with 1.
+
+## Warnings that stay
+
+They cover both cases already (daylight schedules, unreferenced limits, invalid polygons, curved legs, dates without times), repeat an option that the user gave
+(closed lines with route options, `--start`), or skip what is no airspace (images, empty features, volumes above the ceiling).
+A polygon's default role is a documented rule, and its result is visibly a flight or a closure.
+
+Two limits remain. A route's attribute in an unknown language is ignored: GIS exports give nearly every route numeric attributes such as a length, so refusing
+them all would refuse most files. And a flight's ground is level, since there is no terrain model.

@@ -14,6 +14,7 @@ paths:
       description: After 504 or no answer the outcome is unknown. After any other error this attempt is never saved.
       parameters:
         - $ref: "#/components/parameters/Session"
+        - $ref: "#/components/parameters/Resent"
         - name: wait_ms
           in: query
           description: How long to wait for the verdict. With 0 the answer follows the acknowledgement.
@@ -207,6 +208,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Id"
         - $ref: "#/components/parameters/Session"
+        - $ref: "#/components/parameters/Resent"
         - {name: wait_ms, in: query, schema: {type: integer, minimum: 0, default: 10000}}
       requestBody:
         required: true
@@ -227,6 +229,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Id"
         - $ref: "#/components/parameters/Session"
+        - $ref: "#/components/parameters/Resent"
       requestBody: {$ref: "#/components/requestBodies/Review"}
       responses:
         "200":
@@ -281,6 +284,7 @@ paths:
       summary: Files a flight that is given by coordinates or by reservations.
       parameters:
         - $ref: "#/components/parameters/Session"
+        - $ref: "#/components/parameters/Resent"
         - {name: wait_ms, in: query, schema: {type: integer, minimum: 0, default: 10000}}
         - name: max_delay_seconds
           in: query
@@ -589,6 +593,11 @@ components:
     bearerToken: {type: http, scheme: bearer, bearerFormat: JWT}
 
   parameters:
+    Resent:
+      name: resent
+      in: query
+      description: The flight was filed before a salvage, and may enter damaged zones.
+      schema: {enum: ["true"]}
     Session:
       name: Skyway-Session
       in: header
@@ -1315,13 +1324,14 @@ components:
         session_key: {type: string, description: "Names the cluster in a session file. A successor inherits it."}
         lost_ranges:
           type: array
-          description: Restores have lost the plans strictly between these positions.
+          description: Restores have lost plans strictly between these positions.
           items:
             type: object
             required: [after, before]
             properties:
               after: {type: string}
               before: {type: string}
+              kept_through: {type: string, description: The end of the plans that a salvage has kept in the range.}
         topology:
           type: object
           properties:

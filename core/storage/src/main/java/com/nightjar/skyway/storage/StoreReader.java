@@ -181,8 +181,8 @@ public final class StoreReader implements Closeable {
     LatePlans storedPlans =
         new LatePlans(isHomePlan, opened::listLatePlans, opened.readLateSummaries());
     storedPlans.scanPlans(Positions.ORIGIN, Long.MAX_VALUE, _ -> {}, _ -> true);
-    latePlans = storedPlans;
     deferredAttempts = opened.readDeferredAttempts();
+ latePlans = storedPlans;
     checkpoint = storedCheckpoint;
     blocks.setBlockCount(Math.min(blocks.getBlockCount(), checkpoint.blockCount()));
     stubs.openIfPresent(opened.readStubFlushCount());

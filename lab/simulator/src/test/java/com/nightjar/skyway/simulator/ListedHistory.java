@@ -9,11 +9,16 @@ import java.io.IOException;
 import java.util.List;
 
 /** The plans of a listing, for a backup file. */
-record ListedHistory(Airspace airspace, long through, List<PlanRecord> records)
+record ListedHistory(Airspace airspace, StoreBase base, long through, List<PlanRecord> records)
     implements com.nightjar.skyway.server.maintenance.History {
   @Override
   public Airspace getAirspace() {
     return airspace;
+  }
+
+  @Override
+  public StoreBase getBase() {
+    return base;
   }
 
   @Override
@@ -23,7 +28,7 @@ record ListedHistory(Airspace airspace, long through, List<PlanRecord> records)
 
   @Override
   public StateSummary scanPlans(Visitor visitor) throws IOException {
-    DigestCheck check = new DigestCheck(visitor, StoreBase.NONE);
+    DigestCheck check = new DigestCheck(visitor, base);
     for (PlanRecord record : records) {
       check.visitRecord(record);
     }

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.simulator;
 
+import com.nightjar.skyway.storage.StoreBase;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -172,7 +173,7 @@ final class SalvageLayoutTest extends SalvageFixture {
             archive.resolve("first" + BackupChain.ARCHIVE_SUFFIX),
             new ListedHistory(
                 script.cluster.getAirspace().getAirspace(),
-                planner.createRange().through(),
+                StoreBase.NONE, planner.createRange().through(),
                 records));
     admitPlan(
         new ConfigurationChange(0, planner.createEdit())

@@ -114,7 +114,7 @@ public record ApiServices(
         new AnalysisService(airspace, calls, configurations, analyses),
         configurations,
         listings,
-        new FeedService(airspace, calls, scheduler, workers),
+        new FeedService(airspace, calls, scheduler, workers, config::lineage),
         new FlightService(salvage, airspace, calls, scheduler, plans, workers),
         new ClosureService(airspace, calls, plans, reads, workers),
         new QuarantineService(airspace, calls, listings, plans),

@@ -35,6 +35,14 @@ public final class FeedCursor {
     }
   }
 
+  /** Returns null if {@code position} alone resumes the feed. */
+  static @Nullable String formatCursor(long position, Lineage lineage) {
+    long salvagePosition = lineage.findSalvagePosition(position);
+    return salvagePosition == Positions.ORIGIN || position > salvagePosition
+        ? null
+        : Positions.formatPosition(position) + SALVAGE_SEPARATOR + Positions.formatPosition(salvagePosition);
+  }
+
   /** Separates the {@link Lineage#findSalvagePosition} that a cursor may end with. */
   private static String[] splitCursor(@Nullable String after) {
     return Objects.requireNonNullElse(after, "").split(SALVAGE_SEPARATOR, 2);

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.service;
 
+import com.nightjar.skyway.server.cluster.Lineage;
 import com.nightjar.skyway.api.Consistency;
 import com.nightjar.skyway.api.FeedEvent;
 import com.nightjar.skyway.api.ListedPlan;
@@ -57,6 +58,7 @@ public final class FeedService {
   private final ReplicaCalls replica;
   private final ReadScheduler scheduler;
   private final Executor workers;
+  private final Supplier<Lineage> lineageSource;
   private final Disclosure disclosure;
   private final ClosureFinder closures;
   private final ClosureFinder earlyClosures;
@@ -73,7 +75,8 @@ public final class FeedService {
       Supplier<Airspace> airspace,
       ReplicaCalls replica,
       ReadScheduler scheduler,
-      Executor workers) {
+      Executor workers, Supplier<Lineage> lineageSource) {
+    this.lineageSource = lineageSource;
     this.airspace = airspace;
     this.replica = replica;
     this.scheduler = scheduler;
@@ -166,6 +169,7 @@ public final class FeedService {
     private final Runnable releaseQuota;
     private final AtomicBoolean isClosed = new AtomicBoolean();
     private final EarlyNotices earlyNotices;
+    private final Lineage lineage = lineageSource.get();
 
     /**
      * The poll in progress, which owns {@link #position} and {@link #events}. It may wait long
@@ -237,8 +241,7 @@ public final class FeedService {
           Positions.formatPosition(position),
           null,
           null,
-          null,
-          /* cursor= */ null);
+          null, FeedCursor.formatCursor(position, lineage));
     }
 
     private boolean hasEvents() {
@@ -388,8 +391,7 @@ public final class FeedService {
                             !notice.covered().isEmpty()
                                 || notice.record().decided().plan().decodePlan().isContingency()),
                         List.copyOf(notice.replaced()),
-                        List.copyOf(notice.covered()),
-                        /* cursor= */ null);
+                        List.copyOf(notice.covered()), FeedCursor.formatCursor(eventPosition, lineage));
                   }));
     }
 

@@ -1,5 +1,7 @@
 package com.nightjar.skyway.server.service;
 
+import com.nightjar.skyway.server.cluster.Lineage;
+import java.util.UUID;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -68,7 +70,7 @@ class FeedOutageTest {
           () -> TestServer.AIRSPACE,
           new ReplicaCalls(createProxy(), TestServer.AIRSPACE, scheduler),
           scheduler,
-          thread);
+          thread, () -> new Lineage(new UUID(0, 0), List.of()));
   private volatile Fault fault = (_, _, _) -> false;
   private final PlanId flight =
       savePlan("acme", "\"reservations\": [{\"layers\": [1], " + formatArea() + "}]");

@@ -1,5 +1,7 @@
 package com.nightjar.skyway.server.service;
 
+import com.nightjar.skyway.server.cluster.Lineage;
+import java.util.UUID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.api.FeedEvent;
@@ -29,7 +31,7 @@ class FeedServiceTest {
           () -> TestServer.AIRSPACE,
           new ReplicaCalls(new ListingReplica(this::answerListing), TestServer.AIRSPACE, scheduler),
           scheduler,
-          thread);
+          thread, () -> new Lineage(new UUID(0, 0), List.of()));
   private final List<Long> replayedPositions = new CopyOnWriteArrayList<>();
   private final CompletableFuture<Boolean> storeResponse = new CompletableFuture<>();
 

@@ -182,7 +182,7 @@ public final class StoreReader implements Closeable {
         new LatePlans(isHomePlan, opened::listLatePlans, opened.readLateSummaries());
     storedPlans.scanPlans(Positions.ORIGIN, Long.MAX_VALUE, _ -> {}, _ -> true);
     deferredAttempts = opened.readDeferredAttempts();
- latePlans = storedPlans;
+    latePlans = storedPlans;
     checkpoint = storedCheckpoint;
     blocks.setBlockCount(Math.min(blocks.getBlockCount(), checkpoint.blockCount()));
     stubs.openIfPresent(opened.readStubFlushCount());

@@ -71,13 +71,18 @@ final class RandomSalvageTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void repairsOverloadsAfterLongLossOfOneShard(long seed) throws Exception {
-    ScriptedCluster script = new ScriptedCluster(new SimulationConfig(seed, 1, 2, 1, 10_000, 0, PlantedBug.NONE));
+    ScriptedCluster script =
+        new ScriptedCluster(new SimulationConfig(seed, 1, 2, 1, 10_000, 0, PlantedBug.NONE));
     new RandomClients(script.cluster, script.simulator.getHistory()).sendOperations();
     script.loop.runFor(5 * ScriptedCluster.SECOND_MICROS);
-    DiskImage oldCopy = DiskImage.capture(script.cluster, script.getNode((int) (seed % 2), 0).getMachine());
+    DiskImage oldCopy =
+        DiskImage.capture(script.cluster, script.getNode((int) (seed % 2), 0).getMachine());
     script.loop.runFor(20 * ScriptedCluster.SECOND_MICROS);
 
-    Disaster disaster = new Disaster(script.simulator, directory).addOldCopy(oldCopy).addSurvivors(List.of(script.getNode((int) (1 - seed % 2), 0)));
+    Disaster disaster =
+        new Disaster(script.simulator, directory)
+            .addOldCopy(oldCopy)
+            .addSurvivors(List.of(script.getNode((int) (1 - seed % 2), 0)));
     disaster.restoreCluster(disaster.salvageCluster());
   }
 }

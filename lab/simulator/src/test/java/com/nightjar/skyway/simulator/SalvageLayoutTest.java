@@ -1,6 +1,5 @@
 package com.nightjar.skyway.simulator;
 
-import com.nightjar.skyway.storage.StoreBase;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,6 +14,7 @@ import com.nightjar.skyway.replica.Acknowledgement;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.server.maintenance.BackupChain;
 import com.nightjar.skyway.server.maintenance.BackupFile;
+import com.nightjar.skyway.storage.StoreBase;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -173,7 +173,8 @@ final class SalvageLayoutTest extends SalvageFixture {
             archive.resolve("first" + BackupChain.ARCHIVE_SUFFIX),
             new ListedHistory(
                 script.cluster.getAirspace().getAirspace(),
-                StoreBase.NONE, planner.createRange().through(),
+                StoreBase.NONE,
+                planner.createRange().through(),
                 records));
     admitPlan(
         new ConfigurationChange(0, planner.createEdit())

@@ -1,6 +1,5 @@
 package com.nightjar.skyway.simulator;
 
-import com.nightjar.skyway.model.Zones;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.model.AirspaceConfig;
@@ -14,6 +13,7 @@ import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.RuleEdit;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Window;
+import com.nightjar.skyway.model.Zones;
 import com.nightjar.skyway.replica.Acknowledgement;
 import com.nightjar.skyway.server.salvage.SalvageReport;
 import java.util.ArrayList;
@@ -190,18 +190,30 @@ final class SalvageShardTest extends SalvageFixture {
     int shard = airspace.getShardMap().getShard(Zones.getNetworkZone(0));
     Window window = createFullFlight(STARTED_SLOT_OFFSET, 0).reservations().getFirst().window();
     Window openEnded = Window.createOpenEnded(window.startNanos());
-    List<String> names = List.of(SmallAirspace.getCorridorName(0, 0), SmallAirspace.getCorridorName(0, 1));
-    Acknowledgement closure = admitPlan(createConstraint(new Constraint.CorridorConstraint(openEnded, true, names, 2)));
+    List<String> names =
+        List.of(SmallAirspace.getCorridorName(0, 0), SmallAirspace.getCorridorName(0, 1));
+    Acknowledgement closure =
+        admitPlan(createConstraint(new Constraint.CorridorConstraint(openEnded, true, names, 2)));
     DiskImage stale = stopNode(shard, 0);
     admitPlan(script.createCancellation(closure.id()));
-    admitPlan(script.createPlan(1, List.of(new Reservation(CellSet.of(corridorCell, script.getCell(1 - shard)), 1, window)), List.of()));
+    admitPlan(
+        script.createPlan(
+            1,
+            List.of(
+                new Reservation(CellSet.of(corridorCell, script.getCell(1 - shard)), 1, window)),
+            List.of()));
     script.loop.runFor(CHECKPOINT_MICROS);
 
-    SalvageResult result = createDisaster().addSurvivor(stale).addSurvivors(script.cluster.getGeneration().listGroup(1 - shard)).salvageCluster();
+    SalvageResult result =
+        createDisaster()
+            .addSurvivor(stale)
+            .addSurvivors(script.cluster.getGeneration().listGroup(1 - shard))
+            .salvageCluster();
     assertThat(getOnlyRemainder(result, closure).constraints())
         .containsExactlyInAnyOrder(
             new Constraint.CorridorConstraint(openEnded, true, names.subList(1, 2), 1),
-            new Constraint.CorridorConstraint(Window.createOpenEnded(window.endNanos()), true, names.subList(0, 1), 1));
+            new Constraint.CorridorConstraint(
+                Window.createOpenEnded(window.endNanos()), true, names.subList(0, 1), 1));
   }
 
   @Test

@@ -56,9 +56,16 @@ final class PlanReducer {
 
   /** No single corridor explains the failure, as when a component exceeds the limit. */
   private static Plan removeCorridorEffects(Plan plan) {
-    Plan reduced = plan.withEffects(List.of(), plan.constraints().stream().filter(Constraint.CellConstraint.class::isInstance).toList(), plan.replaces());
+    Plan reduced =
+        plan.withEffects(
+            List.of(),
+            plan.constraints().stream()
+                .filter(Constraint.CellConstraint.class::isInstance)
+                .toList(),
+            plan.replaces());
     if (reduced.equals(plan)) {
-      throw new IllegalStateException("no cell explains why the caps of plan %s do not fit".formatted(plan.replaces()));
+      throw new IllegalStateException(
+          "no cell explains why the caps of plan %s do not fit".formatted(plan.replaces()));
     }
     return reduced;
   }

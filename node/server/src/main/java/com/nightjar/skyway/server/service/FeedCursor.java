@@ -40,7 +40,9 @@ public final class FeedCursor {
     long salvagePosition = lineage.findSalvagePosition(position);
     return salvagePosition == Positions.ORIGIN || position > salvagePosition
         ? null
-        : Positions.formatPosition(position) + SALVAGE_SEPARATOR + Positions.formatPosition(salvagePosition);
+        : Positions.formatPosition(position)
+            + SALVAGE_SEPARATOR
+            + Positions.formatPosition(salvagePosition);
   }
 
   /** Separates the {@link Lineage#findSalvagePosition} that a cursor may end with. */

@@ -1,6 +1,5 @@
 package com.nightjar.skyway.server.service;
 
-import com.nightjar.skyway.server.cluster.Lineage;
 import com.nightjar.skyway.api.Consistency;
 import com.nightjar.skyway.api.FeedEvent;
 import com.nightjar.skyway.api.ListedPlan;
@@ -14,6 +13,7 @@ import com.nightjar.skyway.replica.PlanFilter;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadBound;
 import com.nightjar.skyway.replica.ReadResult;
+import com.nightjar.skyway.server.cluster.Lineage;
 import com.nightjar.skyway.server.security.Caller;
 import java.util.List;
 import java.util.Map;
@@ -75,7 +75,8 @@ public final class FeedService {
       Supplier<Airspace> airspace,
       ReplicaCalls replica,
       ReadScheduler scheduler,
-      Executor workers, Supplier<Lineage> lineageSource) {
+      Executor workers,
+      Supplier<Lineage> lineageSource) {
     this.lineageSource = lineageSource;
     this.airspace = airspace;
     this.replica = replica;
@@ -241,7 +242,8 @@ public final class FeedService {
           Positions.formatPosition(position),
           null,
           null,
-          null, FeedCursor.formatCursor(position, lineage));
+          null,
+          FeedCursor.formatCursor(position, lineage));
     }
 
     private boolean hasEvents() {
@@ -391,7 +393,8 @@ public final class FeedService {
                             !notice.covered().isEmpty()
                                 || notice.record().decided().plan().decodePlan().isContingency()),
                         List.copyOf(notice.replaced()),
-                        List.copyOf(notice.covered()), FeedCursor.formatCursor(eventPosition, lineage));
+                        List.copyOf(notice.covered()),
+                        FeedCursor.formatCursor(eventPosition, lineage));
                   }));
     }
 

@@ -1,7 +1,5 @@
 package com.nightjar.skyway.server.service;
 
-import com.nightjar.skyway.server.cluster.Lineage;
-import java.util.UUID;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -24,6 +22,7 @@ import com.nightjar.skyway.replica.ReplicaService;
 import com.nightjar.skyway.replica.ResponseHandler;
 import com.nightjar.skyway.replica.ResponseHandlers;
 import com.nightjar.skyway.replica.Submission;
+import com.nightjar.skyway.server.cluster.Lineage;
 import com.nightjar.skyway.server.http.SerialReplica;
 import com.nightjar.skyway.server.http.TestServer;
 import com.nightjar.skyway.server.security.Caller;
@@ -34,6 +33,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -70,7 +70,8 @@ class FeedOutageTest {
           () -> TestServer.AIRSPACE,
           new ReplicaCalls(createProxy(), TestServer.AIRSPACE, scheduler),
           scheduler,
-          thread, () -> new Lineage(new UUID(0, 0), List.of()));
+          thread,
+          () -> new Lineage(new UUID(0, 0), List.of()));
   private volatile Fault fault = (_, _, _) -> false;
   private final PlanId flight =
       savePlan("acme", "\"reservations\": [{\"layers\": [1], " + formatArea() + "}]");

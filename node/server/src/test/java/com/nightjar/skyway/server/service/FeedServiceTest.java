@@ -1,7 +1,5 @@
 package com.nightjar.skyway.server.service;
 
-import com.nightjar.skyway.server.cluster.Lineage;
-import java.util.UUID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.api.FeedEvent;
@@ -10,9 +8,11 @@ import com.nightjar.skyway.replica.PlanPage;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadResult;
 import com.nightjar.skyway.replica.ResponseHandler;
+import com.nightjar.skyway.server.cluster.Lineage;
 import com.nightjar.skyway.server.http.TestServer;
 import com.nightjar.skyway.server.security.Caller;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
@@ -31,7 +31,8 @@ class FeedServiceTest {
           () -> TestServer.AIRSPACE,
           new ReplicaCalls(new ListingReplica(this::answerListing), TestServer.AIRSPACE, scheduler),
           scheduler,
-          thread, () -> new Lineage(new UUID(0, 0), List.of()));
+          thread,
+          () -> new Lineage(new UUID(0, 0), List.of()));
   private final List<Long> replayedPositions = new CopyOnWriteArrayList<>();
   private final CompletableFuture<Boolean> storeResponse = new CompletableFuture<>();
 

@@ -73,6 +73,8 @@ The two `recovery-model-*.patch` files are separate changes to the C++ model of 
 | | [latest-reads](latest-reads.md) | What may a node without a majority answer? |
 | | [amend-call](amend-call.md) | How is a flight changed exactly once? |
 | | [daily-calls](daily-calls.md) | How are alternatives found, and flights that can wait filed? |
+| | [final-clearances](final-clearances.md) | Why can no withdrawal follow a clearance? |
+| | [repeated-closures](repeated-closures.md) | How does a repeated closure leave one freeze, without local files? |
 | | [api-authorization](api-authorization.md) | What may an operator see of others? |
 | | [client-retries](client-retries.md) | When is resending safe? |
 | | [client-multiplexing](client-multiplexing.md) | How does the client avoid multiplying connections and retries? |

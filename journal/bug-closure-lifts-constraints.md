@@ -12,7 +12,7 @@ The command withdrew the whole plan, listed its freeze as still in force, and ex
 
 **Cost.** Its reservation keeps its airspace until the plan is amended or cancelled.
 
-**Test.** `lab/known-bugs/clients/closure_lifts_freeze_of_mixed_plan.py`.
+**Test.** `test_withdrawing_closure_keeps_the_freeze_of_a_plan_that_also_reserves_airspace`.
 
 **Retest.** A tester (a model) of this fix saw such a flight listed as `active` although it was in the air. The command now reads its start too.
 `ExitCodeClusterTest.closureListsAirborneFlightWithConstraintAsStarted` failed before.

@@ -15,3 +15,5 @@ repeated.
 
 Tests: five of `ConsoleClosureTest`, and `ConsoleMessageTest.findsAPlanThatIsFiledAfterTheSearch`. Cost: one read for each closure in the form every 5
 s. After a reload, equal inputs still file a second closure.
+
+The server now [merges repetitions](repeated-closures.md), which ends that remainder: `ConsoleClosureTest.leavesOneClosureAfterReload`.

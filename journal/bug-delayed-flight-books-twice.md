@@ -25,3 +25,8 @@ which expected the second booking and its cancellation.
 Cost: annotations need data format 3. Each request takes one more round trip to a majority. A flight that must be delayed takes a
 further one, and leaves an excluded plan; each lost race leaves two more. The latency is unmeasured. A plain plan with one of the
 delays, sent to `/v1/plans` while the request runs, is now a booking of its own.
+
+**Another limit.** A resend with a lower `max_delay_seconds` ignored a booking, or a named successor, beyond its limit, and so forked the sequence. It now looks up all
+121 delays, follows every saved annotation, and goes on past its own last delay while the next candidate is saved. So it may report a delay above its limit, with a warning:
+an exclusion would be false once the first request's attempt commits. Tests: `resendWithLowerLimitBooksOnce` and `higherLimitAfterExclusionTakesShortestDelay`.
+The lookup now has 121 ids whatever the limit.

@@ -24,3 +24,6 @@ And a run whose freeze a later one had cancelled said that the area was open; it
 
 **Saved future freezes.** The same tester killed a `declare --start +2m` whose freeze was admitted, and the repetition neither cancelled nor named it. A recorded freeze that is not yet in force is now cancelled
 whether or not it was saved, and `declare` names the flight's other declarations in its area. `repeatedDeclarationCancelsSavedFreezeThatIsNotYetInForce` and `declarationNamesEarlierOneThatStaysInForce` failed before.
+
+**Replaced.** Another session file, or a race on the file, still left a second freeze. The file and the tests named above are gone: the server now
+[merges repetitions](repeated-closures.md), and `RepeatedClosureClusterTest` has each case without a session file.

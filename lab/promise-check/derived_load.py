@@ -75,4 +75,9 @@ async def withdraw_at_deadline(load, client):
     )
 
 
-OPERATION_BY_KIND = {"withdrawal": withdraw_at_deadline, "delayed_flight": submit_delayed_flight, "review": review_plan, "pending": replace_pending_plan}
+OPERATION_BY_KIND = {
+    "withdrawal": withdraw_at_deadline,
+    "delayed_flight": submit_delayed_flight,
+    "review": review_plan,
+    "pending": replace_pending_plan,
+}

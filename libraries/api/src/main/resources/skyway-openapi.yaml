@@ -445,6 +445,23 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/RoutingAnswer"}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/identity:
+    get:
+      operationId: getIdentity
+      summary: Returns the operator and the scopes that the token grants.
+      responses:
+        "200":
+          description: A cluster without tokens names no operator, and grants every scope.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [scopes]
+                properties:
+                  operator: {type: string}
+                  scopes: {type: array, items: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/cluster:
     get:
       operationId: getCluster

@@ -1,0 +1,38 @@
+# Why can no withdrawal follow a clearance?
+
+A withdrawal that was stamped in time [could commit after take-off](bug-late-withdrawal.md).
+
+## Options
+
+Only the last was built; the others are reasoned.
+
+| option | why not |
+|---|---|
+| Bound the time until the commit | Impossible: a pause can fall between any check of the clock and the acknowledgement. |
+| Confirm a withdrawal by a second entry | That entry can commit late too. |
+| Save each clearance as a plan | It is exact at any time, but doubles the writes of every flight and needs a new rule version. |
+| Clear only once `through` covers the withdrawal's deadline | Chosen. It needs no entry and no rule. |
+
+Every withdrawal lies at or below its deadline, and nothing appears later at or below a reported `through`. A deadline at the start itself would allow no clearance before the start, so it is 30 s earlier.
+
+## What the design had to add
+
+- **Amendments.** A flight that is cleared 20 s before its start and amended 5 s later may be in the air, but its amendment had a deadline of its own. So "started" now begins
+  at `valid_from` everywhere: for the amendment's deadline, for the commands' choice of targets, and for declarations.
+- **Lagging positions.** After a downtime, positions never reach the deadline, which is in service time. The rule that calls an expired plan invalid had the same problem, so both now use `ClockLag.coversAllAttempts`.
+  It costs 10 of the 30 s.
+- **The first milliseconds.** A read just after `valid_from` waits for that position, instead of answering 503.
+- **An emergency's answer** lists its closures after one local read. A failure or 1 s of waiting omits the list, because withholding that verdict would be worse; the clearance always has it.
+
+Costs: no preemption in a flight's last 30 s. An undecided withdrawal that also touches a failed shard keeps its other targets on the ground until that shard returns.
+
+## Tests
+
+| case, or former script | test |
+|---|---|
+| The late withdrawal, with a pause of the flight's shard or of another target's | `test_withdrawal_that_commits_after_the_start_follows_no_clearance`. With 0.3.0, the flight was both cleared and withdrawn in both cases |
+| `split_clearance_fails_in_other_shard_outage.py` | `test_deadline_separates_withdrawal_from_clearance_during_an_unrelated_shard_outage` |
+| `last_unlinked_part_is_cleared_without_first.py` | `TakeOffTest.closureOverAnyLegDeniesClearanceDespiteEqualReferences` and `deniesStoredPartOfSplitFlight` |
+| `withdrawal_leaves_part_with_constraint.py` | A flight has no parts. `test_withdrawing_closure_keeps_the_freeze_of_a_plan_that_also_reserves_airspace` has the one plan |
+| Isolation, a shard outage, four kinds of wrong clocks, lagging positions | `WithdrawalScheduleTest`: 120 deadlines in each |
+| Load and random faults | `withdraw_at_deadline` in `lab/promise-check` |

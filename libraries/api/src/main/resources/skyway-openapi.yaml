@@ -256,6 +256,7 @@ paths:
       operationId: closeArea
       summary: Files a plan with one freeze, or extends the equal one of an earlier request.
       parameters:
+        - $ref: "#/components/parameters/Resent"
         - {name: as_of, in: query, description: "The cluster's time when the request was first sent. Default: now.", schema: {type: string, format: date-time}}
         - $ref: "#/components/parameters/Session"
       requestBody: {$ref: "#/components/requestBodies/Plan"}

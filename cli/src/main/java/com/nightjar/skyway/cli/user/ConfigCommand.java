@@ -45,7 +45,10 @@ public final class ConfigCommand {
     List<Configuration.Version> versions =
         configuration.history().stream().map(entry -> entry.toVersion()).toList();
     long position = versions.isEmpty() ? Positions.ORIGIN : versions.getLast().position();
-    client.getSession().advanceToken(Positions.formatPosition(position));
+    // Every node has a version that a salvage has kept, and its position is no valid token.
+    if (!client.getCluster().hasLostPosition(Positions.formatPosition(position))) {
+      client.getSession().advanceToken(Positions.formatPosition(position));
+    }
     Airspace airspace = client.readAirspace(0);
     // A change starts in the slot of its position, which may be just ahead of the service time.
     long nowSeconds =

@@ -1,5 +1,24 @@
 package com.nightjar.skyway.simulator;
 
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.ArchivedRange;
+import com.nightjar.skyway.server.maintenance.BackupChain;
+import com.nightjar.skyway.server.maintenance.BackupFile;
+import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.EncodedPlan;
+import com.nightjar.skyway.model.Evidence;
+import java.util.Objects;
+import com.nightjar.skyway.model.PlanCodec;
+import com.nightjar.skyway.model.PlanRecord;
+import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.server.salvage.SalvageReport;
+import com.nightjar.skyway.model.SerialRule;
+import com.nightjar.skyway.model.StateSummary;
+import com.nightjar.skyway.storage.StoreBase;
+import java.util.concurrent.TimeUnit;
+import com.nightjar.skyway.model.Verdict;
+import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,22 +86,31 @@ final class RandomSalvageTest {
     var _ = disaster.salvageCluster();
   }
 
-  /** The other shards then keep many plans that rest on lost cancellations. */
+  /** Each plan was admitted into the room of cancellations that are all lost. */
   @ParameterizedTest
   @MethodSource("listSeeds")
-  void repairsOverloadsAfterLongLossOfOneShard(long seed) throws Exception {
-    ScriptedCluster script =
-        new ScriptedCluster(new SimulationConfig(seed, 1, 2, 1, 10_000, 0, PlantedBug.NONE));
-    new RandomClients(script.cluster, script.simulator.getHistory()).sendOperations();
-    script.loop.runFor(5 * ScriptedCluster.SECOND_MICROS);
-    DiskImage oldCopy =
-        DiskImage.capture(script.cluster, script.getNode((int) (seed % 2), 0).getMachine());
-    script.loop.runFor(20 * ScriptedCluster.SECOND_MICROS);
+  void repairsAnyOverload(long seed) throws Exception {
+    Simulator simulator = new Simulator(new SimulationConfig(seed, 1, 1, 1, 2000, 0, PlantedBug.NONE));
+    Airspace airspace = simulator.getCluster().getAirspace().getAirspace();
+    RandomPlans plans = new RandomPlans(simulator.getCluster());
+    long position = Positions.createPosition(SimulatedCluster.START_UNIX_MICROS, 0);
+    // No source has the positions before the file's first, so no zone is known.
+    StoreBase base = new StoreBase(new ArchivedRange(position, 0, List.of()), position, StateSummary.EMPTY);
+    List<PlanRecord> records = new ArrayList<>();
+    while (records.size() < 300) {
+      EncodedPlan plan = PlanCodec.encodePlan(plans.createPlan(records.size() % 4, List.of()), airspace);
+      Verdict verdict = new SerialRule(airspace).applyPlan(plan, ++position);
+      records.add(new PlanRecord(new DecidedPlan(plan, position, verdict, Evidence.EMPTY), null));
+    }
+    Disaster disaster = new Disaster(simulator, directory);
+    disaster.backupPaths.add(directory.resolve("later" + BackupChain.ARCHIVE_SUFFIX));
+    long through = position + Positions.createPosition(TimeUnit.MINUTES.toMicros(seed % 20), 0);
+    var _ = BackupFile.writeFile(disaster.backupPaths.getFirst(), new ListedHistory(airspace, base, through, records));
 
-    Disaster disaster =
-        new Disaster(script.simulator, directory)
-            .addOldCopy(oldCopy)
-            .addSurvivors(List.of(script.getNode((int) (1 - seed % 2), 0)));
-    disaster.restoreCluster(disaster.salvageCluster());
+    assertThat(disaster.salvageCluster().report.withdrawals())
+        .isNotEmpty()
+        .extracting(SalvageReport.Withdrawal::remainder)
+        .filteredOn(Objects::nonNull)
+        .allSatisfy(remainder -> PlanValidator.validatePlan(remainder, airspace));
   }
 }

@@ -1,5 +1,8 @@
 package com.nightjar.skyway.simulator;
 
+import com.nightjar.skyway.model.PlanValidator;
+import java.util.concurrent.TimeUnit;
+import com.nightjar.skyway.model.Window;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.model.Configuration;
@@ -106,7 +109,7 @@ final class SalvageResult {
     }
   }
 
-  /** The serial rule holds through the cut, and the active plans fit together. */
+  /** The serial rule holds through the cut, and the live plans fit together. */
   void checkRules() {
     SerialRule prefix = new SerialRule(backup.getAirspace());
     SerialRule end = new SerialRule(backup.getAirspace());
@@ -119,13 +122,14 @@ final class SalvageResult {
       }
     }
     long position = backup.getThrough();
+    long minEndSeconds = TimeUnit.MICROSECONDS.toSeconds(Positions.getMicros(position)) - PlanValidator.MAX_PAST_SECONDS;
     for (Map.Entry<PlanId, Plan> entry : activePlansById.entrySet()) {
       Plan plan = entry.getValue();
       List<Constraint> constraints =
           plan.constraints().stream()
               .filter(constraint -> !(constraint instanceof Constraint.Freeze))
               .toList();
-      if (!entry.getKey().isChange()) {
+      if (plan.findEnclosingWindow() instanceof Window window && window.getEndSeconds() >= minEndSeconds) {
         assertThat(
                 end.applyPlan(
                     entry.getKey(),

@@ -40,7 +40,7 @@ enum Route {
   AMEND_PLAN("POST", "/v1/plans/{id}/amend", "wait_ms", "resent"),
   REVIEW_PLAN("POST", "/v1/plans/{id}/review", "resent"),
   CHECK_REVISION("POST", "/v1/plans/{id}/review/check"),
-  CLOSE_AREA("POST", "/v1/closures", "as_of"),
+  CLOSE_AREA("POST", "/v1/closures", "as_of", "resent"),
   GET_CLOSURE("GET", "/v1/closures/{id}"),
   SUBMIT_FLIGHT("POST", "/v1/flights", "wait_ms", "resent", "max_delay_seconds"),
   CONVERT_FLIGHT("POST", "/v1/flights/convert"),

@@ -1,28 +1,29 @@
 package com.nightjar.skyway.simulator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.ArchivedRange;
-import com.nightjar.skyway.server.maintenance.BackupChain;
-import com.nightjar.skyway.server.maintenance.BackupFile;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.Evidence;
-import java.util.Objects;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanRecord;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Positions;
-import com.nightjar.skyway.server.salvage.SalvageReport;
 import com.nightjar.skyway.model.SerialRule;
 import com.nightjar.skyway.model.StateSummary;
-import com.nightjar.skyway.storage.StoreBase;
-import java.util.concurrent.TimeUnit;
 import com.nightjar.skyway.model.Verdict;
-import static org.assertj.core.api.Assertions.assertThat;
+import com.nightjar.skyway.server.maintenance.BackupChain;
+import com.nightjar.skyway.server.maintenance.BackupFile;
+import com.nightjar.skyway.server.salvage.SalvageReport;
+import com.nightjar.skyway.storage.StoreBase;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -90,22 +91,27 @@ final class RandomSalvageTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void repairsAnyOverload(long seed) throws Exception {
-    Simulator simulator = new Simulator(new SimulationConfig(seed, 1, 1, 1, 2000, 0, PlantedBug.NONE));
+    Simulator simulator =
+        new Simulator(new SimulationConfig(seed, 1, 1, 1, 2000, 0, PlantedBug.NONE));
     Airspace airspace = simulator.getCluster().getAirspace().getAirspace();
     RandomPlans plans = new RandomPlans(simulator.getCluster());
     long position = Positions.createPosition(SimulatedCluster.START_UNIX_MICROS, 0);
     // No source has the positions before the file's first, so no zone is known.
-    StoreBase base = new StoreBase(new ArchivedRange(position, 0, List.of()), position, StateSummary.EMPTY);
+    StoreBase base =
+        new StoreBase(new ArchivedRange(position, 0, List.of()), position, StateSummary.EMPTY);
     List<PlanRecord> records = new ArrayList<>();
     while (records.size() < 300) {
-      EncodedPlan plan = PlanCodec.encodePlan(plans.createPlan(records.size() % 4, List.of()), airspace);
+      EncodedPlan plan =
+          PlanCodec.encodePlan(plans.createPlan(records.size() % 4, List.of()), airspace);
       Verdict verdict = new SerialRule(airspace).applyPlan(plan, ++position);
       records.add(new PlanRecord(new DecidedPlan(plan, position, verdict, Evidence.EMPTY), null));
     }
     Disaster disaster = new Disaster(simulator, directory);
     disaster.backupPaths.add(directory.resolve("later" + BackupChain.ARCHIVE_SUFFIX));
     long through = position + Positions.createPosition(TimeUnit.MINUTES.toMicros(seed % 20), 0);
-    var _ = BackupFile.writeFile(disaster.backupPaths.getFirst(), new ListedHistory(airspace, base, through, records));
+    var _ =
+        BackupFile.writeFile(
+            disaster.backupPaths.getFirst(), new ListedHistory(airspace, base, through, records));
 
     assertThat(disaster.salvageCluster().report.withdrawals())
         .isNotEmpty()

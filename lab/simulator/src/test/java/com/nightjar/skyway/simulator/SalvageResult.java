@@ -1,8 +1,5 @@
 package com.nightjar.skyway.simulator;
 
-import com.nightjar.skyway.model.PlanValidator;
-import java.util.concurrent.TimeUnit;
-import com.nightjar.skyway.model.Window;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.model.Configuration;
@@ -10,10 +7,12 @@ import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.SerialRule;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Verdict;
+import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.model.Zones;
 import com.nightjar.skyway.replica.Acknowledgement;
 import com.nightjar.skyway.replica.Submission;
@@ -24,6 +23,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -122,14 +122,17 @@ final class SalvageResult {
       }
     }
     long position = backup.getThrough();
-    long minEndSeconds = TimeUnit.MICROSECONDS.toSeconds(Positions.getMicros(position)) - PlanValidator.MAX_PAST_SECONDS;
+    long minEndSeconds =
+        TimeUnit.MICROSECONDS.toSeconds(Positions.getMicros(position))
+            - PlanValidator.MAX_PAST_SECONDS;
     for (Map.Entry<PlanId, Plan> entry : activePlansById.entrySet()) {
       Plan plan = entry.getValue();
       List<Constraint> constraints =
           plan.constraints().stream()
               .filter(constraint -> !(constraint instanceof Constraint.Freeze))
               .toList();
-      if (plan.findEnclosingWindow() instanceof Window window && window.getEndSeconds() >= minEndSeconds) {
+      if (plan.findEnclosingWindow() instanceof Window window
+          && window.getEndSeconds() >= minEndSeconds) {
         assertThat(
                 end.applyPlan(
                     entry.getKey(),

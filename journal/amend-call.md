@@ -31,6 +31,19 @@ One behaviour changed on purpose: an older freeze over the aircraft's present ce
 **Stored plans.** `flight_start`, `exit_freeze_windows` and `extended_parts` keep their effects. Only the deleted code guarded them, so new requests lose them.
 `flight_parts` is refused instead: dropping it would clear one part as a whole flight.
 
+## Cost
+
+Median milliseconds of 15 successive shifts, on three cold nodes with TLS on one machine whose load average was 60 to 70. The differences between the columns are within that noise.
+
+| flight | the same plan by `POST /v1/plans` | Java client | gRPC | command, without the JVM's start |
+|---|---|---|---|---|
+| 20 cells | 39 | 27 | 32 | 232 |
+| 2,000 reservations, 240,000 triples | 227 | 180 | 217 | 270 |
+| 9,577 cells, 958,000 triples | 77 | 66 | 68 | 149 |
+
+`current` still takes one read for each later version: about 40 ms for the first of 75. A test that resent each of 250 requests took three minutes for that reason.
+An index by `original_id` would remove it; flights have too few versions to pay for one.
+
 ## Wrong guesses
 
 - The oldest amended target is not always the flight: a declared overstay can be older than the version that is replaced with it. Flights take precedence.

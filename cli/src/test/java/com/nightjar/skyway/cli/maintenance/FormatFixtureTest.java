@@ -1,7 +1,5 @@
 package com.nightjar.skyway.cli.maintenance;
 
-import com.nightjar.skyway.model.AmendRequest;
-import com.nightjar.skyway.model.FreezeExit;
 import static com.nightjar.skyway.cli.maintenance.TestCluster.runCommand;
 import static com.nightjar.skyway.cli.maintenance.TestCluster.writeTopology;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,7 +11,9 @@ import com.nightjar.skyway.client.InactivePlanException;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.AirspaceConfig;
+import com.nightjar.skyway.model.AmendRequest;
 import com.nightjar.skyway.model.Evidence;
+import com.nightjar.skyway.model.FreezeExit;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.RuleVersion;
@@ -53,8 +53,10 @@ class FormatFixtureTest {
 
   @TempDir private Path directory;
 
-  /** Format 3 also has the parts of a split flight, and an exit that only its stored windows admit. */
-@ParameterizedTest
+  /**
+   * Format 3 also has the parts of a split flight, and an exit that only its stored windows admit.
+   */
+  @ParameterizedTest
   @CsvSource({"format-1.zip, V1", "format-2.zip, V2", "format-3.zip, V2", "format-4.zip, V2"})
   void opensDataDirectoryAndBackup(String fixtureName, RuleVersion ruleVersion) throws Exception {
     try (FileSystem fixture =
@@ -75,8 +77,12 @@ class FormatFixtureTest {
         if (ruleVersion == RuleVersion.V1) {
           assertThat(plan.evidence().toEvidence().path()).isNotEqualTo(Evidence.Path.CERTIFIED);
         }
-        Plan resent = plan.plan().withOptions(plan.plan().options().withRuleVersion(RuleVersion.CURRENT));
-        if (resent.options().amendment() != null) { assertThat(cluster.client.readPlan(plan.originalId()).plan().replaces()).isEmpty(); } if (plan.replacedBy() == null) {
+        Plan resent =
+            plan.plan().withOptions(plan.plan().options().withRuleVersion(RuleVersion.CURRENT));
+        if (resent.options().amendment() != null) {
+          assertThat(cluster.client.readPlan(plan.originalId()).plan().replaces()).isEmpty();
+        }
+        if (plan.replacedBy() == null) {
           assertThat(cluster.client.submitPlan(resent).position()).isEqualTo(plan.position());
         } else {
           assertThatThrownBy(() -> cluster.client.submitPlan(resent))
@@ -200,7 +206,8 @@ class FormatFixtureTest {
     client.submitPlan(TestCluster.createFlight(reference + "-excluded", 0, window));
     client.submitPlan(TestCluster.createFlight(reference, 1, window));
     client.submitPlan(TestCluster.createCancellation(target));
-    submitAmendments(client, reference); String constraints =
+    submitAmendments(client, reference);
+    String constraints =
         """
         {"operator": "authority", "reference": "%1$s", "constraints": [
           {"type": "freeze", "cells": ["892a100d2c3ffff"], "layers": [1], "start": "%2$s"},
@@ -215,18 +222,27 @@ class FormatFixtureTest {
   }
 
   private static void submitAmendments(SkywayClient client, String reference) {
- Instant now = client.readServiceTime();
- Window window = Window.ofSeconds(now.getEpochSecond() - 300, now.getEpochSecond() + 300);
- Plan flight = TestCluster.createFlight(reference + "-amended", 2, window);
- FreezeExit exit = new FreezeExit(flight.reservations().getFirst().cells().getCell(0), Long.numberOfTrailingZeros(flight.reservations().getFirst().layerMask()), Instant.EPOCH.until(now).toNanos());
- PlanId id = client.submitPlan(flight).id();
- for (AmendRequest request : List.of(AmendRequest.ofShift(now, 90).withExit(exit), AmendRequest.ofDiversion(now, flight.reservations()).withExit(exit.withCurrent(exit.getOrigin())), AmendRequest.ofRelease(now, now.minusSeconds(300)))) {
-  id = client.amendPlan(id, request).id();
-  assertThat(client.readPlan(id).active()).isTrue();
- }
- }
+    Instant now = client.readServiceTime();
+    Window window = Window.ofSeconds(now.getEpochSecond() - 300, now.getEpochSecond() + 300);
+    Plan flight = TestCluster.createFlight(reference + "-amended", 2, window);
+    FreezeExit exit =
+        new FreezeExit(
+            flight.reservations().getFirst().cells().getCell(0),
+            Long.numberOfTrailingZeros(flight.reservations().getFirst().layerMask()),
+            Instant.EPOCH.until(now).toNanos());
+    PlanId id = client.submitPlan(flight).id();
+    for (AmendRequest request :
+        List.of(
+            AmendRequest.ofShift(now, 90).withExit(exit),
+            AmendRequest.ofDiversion(now, flight.reservations())
+                .withExit(exit.withCurrent(exit.getOrigin())),
+            AmendRequest.ofRelease(now, now.minusSeconds(300)))) {
+      id = client.amendPlan(id, request).id();
+      assertThat(client.readPlan(id).active()).isTrue();
+    }
+  }
 
- private static void copyEntries(Path source, Path target) throws IOException {
+  private static void copyEntries(Path source, Path target) throws IOException {
     for (String name : FIXTURE_ENTRIES) {
       DurableFiles.copyDirectory(source.resolve(name), target.resolve(name));
     }

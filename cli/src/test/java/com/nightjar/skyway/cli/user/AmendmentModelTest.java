@@ -1,10 +1,8 @@
 package com.nightjar.skyway.cli.user;
 
-import java.util.stream.Gatherers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.api.ListedPlan;
-import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.cli.CommandResult;
@@ -36,6 +34,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
@@ -111,7 +110,9 @@ class AmendmentModelTest {
       }
       runs.forEach(CompletableFuture::join);
       // The node reads every later version for each of these, so a sample suffices.
- requests.stream().gather(Gatherers.windowFixed(16)).forEach(window -> sendRequest(client, window.getFirst()));
+      requests.stream()
+          .gather(Gatherers.windowFixed(16))
+          .forEach(window -> sendRequest(client, window.getFirst()));
 
       assertThat(admittedIdsByRequest.values())
           .hasSizeGreaterThan(20)
@@ -159,7 +160,10 @@ class AmendmentModelTest {
     Map<PlanId, Request> requestByTarget =
         admittedIdsByRequest.keySet().stream()
             .collect(Collectors.toMap(Request::target, Function.identity()));
-    Map<PlanId, ListedPlan> planById = client.findPlansWithContent("acme", "model").stream().collect(Collectors.toMap(ListedPlan::id, Function.identity())); PlanId id = originalId;
+    Map<PlanId, ListedPlan> planById =
+        client.findPlansWithContent("acme", "model").stream()
+            .collect(Collectors.toMap(ListedPlan::id, Function.identity()));
+    PlanId id = originalId;
     List<Leg> route = originalRoute;
     while (requestByTarget.remove(id) instanceof Request request) {
       route = applyChange(route, request.body().change());

@@ -96,7 +96,8 @@ final class ClockSynchronizer {
   void steerClocks() {
     isServiceTimeConfirmed = false;
     maxPlausibleOffset = Long.MIN_VALUE;
-    if (member.hasRecoveryQuorum) {
+    // The clocks of a paused process have kept running.
+    if (member.hasRecoveryQuorum || member.wasPausedAsVoter) {
       hasFollowedPeers = true;
       followPeers(clock.getNowMicros());
     } else {

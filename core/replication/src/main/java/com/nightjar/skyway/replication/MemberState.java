@@ -206,6 +206,7 @@ final class MemberState {
         proxyMask,
         isFirstStartBlocked,
         hasFirstStartExpired,
+        wasPausedAsVoter,
         isUnused());
   }
 }

@@ -16,6 +16,7 @@ final class RecoveryQuorum {
   private int lostDataMask;
   private int proxyMask;
   private int resumedMask;
+  private int pausedMask;
   private int absentMask;
   private boolean isFirstStartBlocked;
   private boolean hasFirstStartExpired;
@@ -68,13 +69,17 @@ final class RecoveryQuorum {
   /**
    * Returns whether this member has resumed, and forms a majority with voting or resumed peers. A
    * voter must account for each missing member, because that one may know of an attestation that
-   * has replaced some of these machines.
+   * has replaced some of these machines. A majority that was only paused needs no voter, because
+   * none of its processes has stopped.
    */
   boolean hasResumedQuorum() {
+    boolean hasResumedMajority =
+        voterMask != 0
+            && (getMissingMask() & ~(absentMask | proxyMask)) == 0
+            && 1 + Integer.bitCount(voterMask | resumedMask) >= member.majority;
     return member.isResumed
-        && voterMask != 0
-        && (getMissingMask() & ~(absentMask | proxyMask)) == 0
-        && 1 + Integer.bitCount(voterMask | resumedMask) >= member.majority;
+        && (hasResumedMajority
+            || (member.wasPausedAsVoter && Integer.bitCount(pausedMask) >= member.majority));
   }
 
   boolean hasFirstStartExpired() {
@@ -139,6 +144,7 @@ final class RecoveryQuorum {
     answerMask |= bit;
     voterMask |= isVoting ? bit : 0;
     attestedMask |= report.isAttested() ? bit : 0;
+    pausedMask |= report.wasPausedAsVoter() ? bit : 0;
     witnessMask |= report.isWitness() ? bit : 0;
     unusedMask |= report.isUnused() ? bit : 0;
     lostDataMask |= report.hasLostData() && !report.isUnused() ? bit : 0;

@@ -12,6 +12,7 @@ package com.nightjar.skyway.replication;
  * @param proxyMask the suspended members whose proxy the sender holds
  * @param isFirstStartBlocked see {@link Replicator#setFirstStartBlocked}
  * @param hasFirstStartExpired see {@link MemberState#hasFirstStartExpired}
+ * @param wasPausedAsVoter see {@link MemberState#wasPausedAsVoter}
  * @param isUnused see {@link Replicator#markUnused}
  */
 record RecoveryReport(
@@ -23,7 +24,8 @@ record RecoveryReport(
     int proxyMask,
     boolean isFirstStartBlocked,
     boolean hasFirstStartExpired,
+    boolean wasPausedAsVoter,
     boolean isUnused) {
   static final RecoveryReport EMPTY =
-      new RecoveryReport(false, false, false, 0, 0, 0, false, false, false);
+      new RecoveryReport(false, false, false, 0, 0, 0, false, false, false, false);
 }

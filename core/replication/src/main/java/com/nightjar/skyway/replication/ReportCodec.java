@@ -19,6 +19,7 @@ final class ReportCodec {
   private static final int FIRST_START_BLOCKED_FLAG = 16;
   private static final int UNUSED_FLAG = 32;
   private static final int FIRST_START_EXPIRED_FLAG = 64;
+  private static final int PAUSED_FLAG = 128;
 
   // The flags of a stream report announce its optional fields.
   private static final int OLDER_TAIL_FLAG = 1;
@@ -93,6 +94,7 @@ final class ReportCodec {
                 | (hasMasks ? MASKS_FLAG : 0)
                 | (report.isFirstStartBlocked() ? FIRST_START_BLOCKED_FLAG : 0)
                 | (report.hasFirstStartExpired() ? FIRST_START_EXPIRED_FLAG : 0)
+                | (report.wasPausedAsVoter() ? PAUSED_FLAG : 0)
                 | (report.isUnused() ? UNUSED_FLAG : 0)));
     if (hasMasks) {
       output.putInt(report.silentMask()).putInt(report.suspendedMask()).putInt(report.proxyMask());
@@ -148,6 +150,7 @@ final class ReportCodec {
         hasMasks ? input.getInt() & fullMask : 0,
         (flags & FIRST_START_BLOCKED_FLAG) != 0,
         (flags & FIRST_START_EXPIRED_FLAG) != 0,
+        (flags & PAUSED_FLAG) != 0,
         (flags & UNUSED_FLAG) != 0);
   }
 

@@ -113,7 +113,7 @@ class FrameCodecTest {
             3,
             4,
             new LinkReport(7, 8, 9, 10, 11, 12, true),
-            new RecoveryReport(true, false, true, 1, 6, 4, true, true, true),
+            new RecoveryReport(true, false, true, 1, 6, 4, true, true, true, true),
             reports),
         List.of(new Segment(1, second, 2, 0, 0, 77, entries)),
         List.of(new FetchRequest(2, 1, List.of(new LogTail(first, 4)))),

@@ -79,15 +79,36 @@ class PauseTest {
   }
 
   @Test
-  void whollyPausedMajorityWaitsUntilAttested() {
+  void whollyPausedMajorityContinuesWithoutOperator() {
     SimulatedGroup group = startGroup(3);
     group.getMember(2).crashProcess();
     List<SimulatedMember> paused = group.members.subList(0, 2);
     paused.forEach(member -> member.pauseProcess(PAUSE_MICROS));
     group.runFor(PAUSE_MICROS);
-    requireWaiting(group, paused, "skyway cluster attest");
-    attestMembers(paused, OperatorStatement.CurrentDisk::new);
     group.verifyConvergence();
+  }
+
+  @Test
+  void whollyPausedMajorityLearnsOfItsMoveBeforeItVotes() {
+    SimulatedGroup group = startGroup(3);
+    SimulatedMember remaining = group.getMember(2);
+    List<SimulatedMember> earlier = List.copyOf(group.members.subList(0, 2));
+    earlier.forEach(member -> member.pauseProcess(PAUSE_MICROS));
+    long pauseEndMicros = group.getNowMicros() + PAUSE_MICROS;
+    List<SimulatedMember> moved =
+        earlier.stream().map(member -> moveMember(group, member)).toList();
+    commitEntry(group, moved.getFirst());
+    group.runFor(SECOND_MICROS);
+    moved.forEach(SimulatedMember::crashProcess);
+    group.network.isolateMember(remaining.index, true, true);
+    group.runFor(SECOND_MICROS);
+
+    earlier.forEach(member -> group.members.set(member.index, member));
+    group.runFor(pauseEndMicros + SECOND_MICROS - group.getNowMicros());
+    assertThat(earlier).noneMatch(SimulatedMember::isVoting);
+    earlier.getLast().crashProcess();
+    group.network.healLinks();
+    requireWaiting(group, earlier.subList(0, 1), "missing: m1");
   }
 
   /** Starts the member on a new machine with a current copy of its disk, which gets its frames. */

@@ -17,9 +17,9 @@ class ProxyScheduleTest {
   private static final int SUSPENDED_MEMBER = 2;
   private static final int MASK = 1 << SUSPENDED_MEMBER;
   private static final RecoveryReport SYNCED =
-      new RecoveryReport(true, false, false, 0, MASK, 0, false, false, false);
+      new RecoveryReport(true, false, false, 0, MASK, 0, false, false, false, false);
   private static final RecoveryReport HOLDER =
-      new RecoveryReport(true, false, false, 0, MASK, MASK, false, false, false);
+      new RecoveryReport(true, false, false, 0, MASK, MASK, false, false, false, false);
 
   @Test
   void holdsProxyOnlyAfterSyncingWhatSuspendedMemberMayHaveCommitted() {
@@ -42,7 +42,7 @@ class ProxyScheduleTest {
     member.receiveReport(1, 0, LogTail.EMPTY);
     member.receiveFrame(3, member.createFrame(false, StreamReport.EMPTY, List.of()));
     member.peerRecoveryReport =
-        new RecoveryReport(true, false, false, 0, 0, 0, false, false, false);
+        new RecoveryReport(true, false, false, 0, 0, 0, false, false, false, false);
     member.receiveReport(4, 0, LogTail.EMPTY);
     member.flushAfter(10_000);
     assertThat(member.lastFrame.report().recovery().suspendedMask()).isZero();
@@ -91,7 +91,7 @@ class ProxyScheduleTest {
       member.receiveReport(1, BALLOT, LogTail.EMPTY);
       member.incarnations[SUSPENDED_MEMBER] += hasReturned ? 1 : 0;
       member.peerRecoveryReport =
-          new RecoveryReport(true, false, false, 0, 0, 0, false, false, false);
+          new RecoveryReport(true, false, false, 0, 0, 0, false, false, false, false);
       for (int peer = 3; peer < 5; peer++) {
         member.receiveFrame(peer, member.createFrame(false, StreamReport.EMPTY, List.of()));
       }

@@ -23,7 +23,7 @@ final class ScriptedMember implements ReplicationEnvironment, ReplicationListene
   long clockErrorMicros;
   long peerOriginPosition;
   RecoveryReport peerRecoveryReport =
-      new RecoveryReport(true, false, false, 0, 0, 0, false, false, false);
+      new RecoveryReport(true, false, false, 0, 0, 0, false, false, false, false);
   LinkReport peerLinkReport = LinkReport.EMPTY;
   Frame lastFrame;
 

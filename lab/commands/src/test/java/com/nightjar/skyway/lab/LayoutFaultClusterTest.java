@@ -109,7 +109,7 @@ final class LayoutFaultClusterTest {
     do {
       recovery = readFirstAnswer("/v1/recovery", RecoveryAnswer.class);
       assertThat(recovery.voting()).isFalse();
-    } while (!recovery.detail().contains("restore a backup"));
+    } while (!recovery.detail().contains("skyway salvage"));
   }
 
   @Test
@@ -142,8 +142,9 @@ final class LayoutFaultClusterTest {
   void waitsForLayoutFileThatNodeCannotWrite() throws Exception {
     Path copy = directory.resolve("cluster-" + firstName);
     // Unlike permissions, a file at the path of the node's directory also stops root.
-    Files.createFile(
-        copy.resolve("nodes", firstName, ClusterDirectory.open(copy).getClusterId().toString()));
+    Path nodeDirectory = copy.resolve("nodes", firstName, ClusterDirectory.open(copy).getClusterId().toString());
+Directories.deleteTree(nodeDirectory);
+Files.createFile(nodeDirectory);
     addRegions(
         0,
         Map.of(

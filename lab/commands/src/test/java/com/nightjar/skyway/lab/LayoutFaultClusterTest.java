@@ -142,9 +142,10 @@ final class LayoutFaultClusterTest {
   void waitsForLayoutFileThatNodeCannotWrite() throws Exception {
     Path copy = directory.resolve("cluster-" + firstName);
     // Unlike permissions, a file at the path of the node's directory also stops root.
-    Path nodeDirectory = copy.resolve("nodes", firstName, ClusterDirectory.open(copy).getClusterId().toString());
-Directories.deleteTree(nodeDirectory);
-Files.createFile(nodeDirectory);
+    Path nodeDirectory =
+        copy.resolve("nodes", firstName, ClusterDirectory.open(copy).getClusterId().toString());
+    Directories.deleteTree(nodeDirectory);
+    Files.createFile(nodeDirectory);
     addRegions(
         0,
         Map.of(

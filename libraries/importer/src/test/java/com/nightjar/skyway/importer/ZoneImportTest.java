@@ -136,7 +136,13 @@ class ZoneImportTest {
   }
 
   @Test
-  void givesOnePlanForALargeZone() throws IOException {
+  void refusesAnAltitudeForClosuresAlone() {
+    fixture.altitudeMeters = 15.0;
+    assertThatThrownBy(() -> fixture.importText(createPolygon("[[7,46],[7.01,46],[7,46.01],[7,46]]"))).hasMessageContaining("only closures");
+ }
+
+ @Test
+ void givesOnePlanForALargeZone() throws IOException {
     List<Plan> plans =
         fixture.importText(createPolygon("[[7,46],[7.6,46],[7.6,46.4],[7,46.4],[7,46]]"));
     assertThat(plans).extracting(Plan::reference).containsExactly("area");

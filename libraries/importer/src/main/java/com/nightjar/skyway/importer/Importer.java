@@ -70,8 +70,11 @@ public final class Importer {
             "the file needs more than the limit of %d plans; split it", MAX_PLAN_COUNT);
       }
     }
-    if (context.options().altitudeMeters() != null && !plans.isEmpty() && features.stream().allMatch(Feature::isClosure)) {
-      throw RequestException.createInvalid("--altitude-m is the height of a flight, but the file has only closures; omit it, or pass --polygons reservation");
+    if (context.options().altitudeMeters() != null
+        && !plans.isEmpty()
+        && features.stream().allMatch(Feature::isClosure)) {
+      throw RequestException.createInvalid(
+          "--altitude-m is the height of a flight, but the file has only closures; omit it, or pass --polygons reservation");
     }
     if (!context.markers().isEmpty()) {
       rejectUncoveredMarkers(features);

@@ -47,7 +47,8 @@ class AttributeCheckTest {
   }
 
   @Test
-  void checksTheSizeThatACollectionGivesToItsZones() throws IOException { fixture.altitudeMeters = null;
+  void checksTheSizeThatACollectionGivesToItsZones() throws IOException {
+    fixture.altitudeMeters = null;
     assertRefusalUnlessIgnored(
         "buffer_m",
         "{'type':'FeatureCollection','timeStamp':'2027','buffer_m':500,'features':[{'type':'Feature',"

@@ -138,11 +138,13 @@ class ZoneImportTest {
   @Test
   void refusesAnAltitudeForClosuresAlone() {
     fixture.altitudeMeters = 15.0;
-    assertThatThrownBy(() -> fixture.importText(createPolygon("[[7,46],[7.01,46],[7,46.01],[7,46]]"))).hasMessageContaining("only closures");
- }
+    assertThatThrownBy(
+            () -> fixture.importText(createPolygon("[[7,46],[7.01,46],[7,46.01],[7,46]]")))
+        .hasMessageContaining("only closures");
+  }
 
- @Test
- void givesOnePlanForALargeZone() throws IOException {
+  @Test
+  void givesOnePlanForALargeZone() throws IOException {
     List<Plan> plans =
         fixture.importText(createPolygon("[[7,46],[7.6,46],[7.6,46.4],[7,46.4],[7,46]]"));
     assertThat(plans).extracting(Plan::reference).containsExactly("area");

@@ -30,23 +30,37 @@ final class AcknowledgementScheduleTest {
   }
 
   /** Expects the known issue acknowledgement-waits-for-watermark. */
-@Test void waitsBeyondCommitWhileLiveLeaderLags() {
+  @Test
+  void waitsBeyondCommitWhileLiveLeaderLags() {
     script.cluster.setClocksAhead(nodes, -1_300_000);
     script.loop.runFor(30 * SECOND_MICROS);
     // Node 0 receives frames from a bare majority, which includes its own wrong clock.
     script.cluster.getNetwork().setFilter((sender, receiver, _) -> receiver == 0 && sender > 2);
     nodes.stream().skip(1).forEach(node -> node.getMachine().correctClock());
- assertThat(measureMaxLatencyMicros()).isBetween(MAX_COMMIT_MICROS, 2 * SECOND_MICROS);
+    assertThat(measureMaxLatencyMicros()).isBetween(MAX_COMMIT_MICROS, 2 * SECOND_MICROS);
   }
 
   /** Sends 20 plans a second for 15 s, and returns the longest wait for an acknowledgement. */
   private long measureMaxLatencyMicros() {
     List<History.Exchange<Submission, Acknowledgement>> exchanges = new ArrayList<>();
     for (int index = 0; index < 300; index++) {
-      exchanges.add(script.simulator.getHistory().submitPlan(nodes.getLast(), script.createFlight(1, script.getCell(0)), Positions.ORIGIN, 0, _ -> {}));
+      exchanges.add(
+          script
+              .simulator
+              .getHistory()
+              .submitPlan(
+                  nodes.getLast(),
+                  script.createFlight(1, script.getCell(0)),
+                  Positions.ORIGIN,
+                  0,
+                  _ -> {}));
       script.loop.runFor(SECOND_MICROS / 20);
     }
     script.loop.runFor(6 * SECOND_MICROS);
-    return exchanges.stream().filter(exchange -> exchange.result != null).mapToLong(exchange -> exchange.receiveMicros - exchange.sendMicros).max().orElseThrow();
+    return exchanges.stream()
+        .filter(exchange -> exchange.result != null)
+        .mapToLong(exchange -> exchange.receiveMicros - exchange.sendMicros)
+        .max()
+        .orElseThrow();
   }
 }

@@ -71,6 +71,7 @@ The two `recovery-model-*.patch` files are separate changes to the C++ model of 
 | | [listing-pages](listing-pages.md) | Where may a page of the listing end? |
 | | [read-path](read-path.md) | How do heavy reads stay out of verdicts? |
 | | [latest-reads](latest-reads.md) | What may a node without a majority answer? |
+| | [partial-reads](partial-reads.md) | Which partitions must each read ask? |
 | | [amend-call](amend-call.md) | How is a flight changed exactly once? |
 | | [daily-calls](daily-calls.md) | How are alternatives found, and flights that can wait filed? |
 | | [final-clearances](final-clearances.md) | Why can no withdrawal follow a clearance? |

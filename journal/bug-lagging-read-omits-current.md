@@ -10,7 +10,10 @@ A read of the first plan there had no `current`, as for a cancelled flight, alth
 Dry runs, clearances and the answer to a resubmission share the code.
 
 **Fix.** A replacement that its home partition lacks at the bound is above the applied set, so the amendment before it is `current`. If that partition is stale, the usual rule for an active plan applies: 503, unless the read is `local`.
-The answer to a resubmission already names the first replacement, so it waits for that one, and has `redacted` after a timeout. A chain still ends if the previous plan is archived, because its replacement may then be removed too.
+The answer to a resubmission already names the first replacement, so it waits for that one, and has `redacted` after a timeout.
+
+That fix still ended the chain after an archived plan, whose replacement may be removed too. But a removed replacement has a stub, and the previous plan's stub has its exact position, which tells the two cases apart.
+`namesArchivedAmendmentWhoseReplacementIsAboveItsHomePartition` failed before. A plan that [0.2.0 archived](bug-archive-second-verdict.md) has no stub until a restore creates it.
 
 Waiting for every replacement was rejected, because a `local` read would fail, and any other would take 5 s to do so.
 

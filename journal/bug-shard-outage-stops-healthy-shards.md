@@ -36,7 +36,6 @@ While one shard has no majority, a plan that crosses into it can block cells of 
   configuration and every full listing, and becomes void when the shard returns. It needs a configuration with a log of its own.
 - A handover is admitted only if every shard has its part, which only the failed shard knows. The healthy ones therefore cannot tell which generation decides the later positions,
   as in any atomic commit. Once it is admitted, the successor waits for that shard's last second, because it copies one listing of all partitions.
-- Digests are compared only below the first deferred attempt. See [deferred attempts](deferred-attempts.md#limits).
 
 **Test.** `HealthyShardTest`, `LimitScheduleTest.refusesCrossingPlans*` and `WithdrawalOutageTest` failed before.
 Two of the testers' scripts first needed a crossing plan before the fault to get their deferred attempt, as did several schedule tests.

@@ -71,4 +71,4 @@ These are first attempts of the operations that touch only the other shards, wit
 
 ## Limits
 
-- Digests are compared only up to `through`, so a divergence during an outage shows after it.
+- Digests were compared only up to `through`. They now [cover ranges above it](bug-digests-stop-during-outage.md).

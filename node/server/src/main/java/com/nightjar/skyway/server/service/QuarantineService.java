@@ -165,6 +165,6 @@ public final class QuarantineService {
         position,
         context.executor(),
         Consistency.DEFAULT,
-        context.account());
+        context.account()).withResent(context.isResent());
   }
 }

@@ -1,52 +1,54 @@
 package com.nightjar.skyway.cli.maintenance;
 
-import java.util.ArrayList;
-import com.nightjar.skyway.server.maintenance.BackupFile;
-import java.util.regex.Pattern;
+import static com.nightjar.skyway.cli.maintenance.TestCluster.runCommand;
+import static com.nightjar.skyway.cli.maintenance.TestCluster.writeTopology;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.nightjar.skyway.api.FeedEvent;
+import com.nightjar.skyway.api.ListedPlan;
+import com.nightjar.skyway.api.PlanStatus;
+import com.nightjar.skyway.api.SubmitAnswer;
+import com.nightjar.skyway.cli.dev.LocalCluster;
+import com.nightjar.skyway.client.Feed;
+import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Cells;
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.Reservation;
+import com.nightjar.skyway.model.Window;
+import com.nightjar.skyway.model.Zones;
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
+import com.nightjar.skyway.server.maintenance.BackupFile;
 import com.nightjar.skyway.storage.Directories;
 import com.nightjar.skyway.storage.DurableFiles;
-import java.time.Duration;
-import com.nightjar.skyway.model.ErrorCode;
-import com.nightjar.skyway.client.Feed;
-import com.nightjar.skyway.api.FeedEvent;
+import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
-import java.io.IOException;
-import java.time.Instant;
-import java.util.stream.IntStream;
-import java.util.List;
-import com.nightjar.skyway.api.ListedPlan;
-import com.nightjar.skyway.cli.dev.LocalCluster;
-import java.util.Objects;
-import org.junit.jupiter.params.ParameterizedTest;
 import java.nio.file.Path;
-import com.nightjar.skyway.model.Plan;
-import com.nightjar.skyway.api.PlanStatus;
-import com.nightjar.skyway.model.Positions;
-import com.nightjar.skyway.model.Reservation;
-import com.nightjar.skyway.client.SkywayClient;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import com.nightjar.skyway.api.SubmitAnswer;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import com.nightjar.skyway.model.Window;
-import com.nightjar.skyway.model.Zones;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static com.nightjar.skyway.cli.maintenance.TestCluster.runCommand;
-import static com.nightjar.skyway.cli.maintenance.TestCluster.writeTopology;
 
 /** The documented procedure on real nodes. The simulator's tests cover the schedules. */
 @Timeout(300)
 final class SalvageTest {
-  private final Window window = Window.ofSeconds(Instant.now().getEpochSecond(), Instant.now().getEpochSecond() + 600);
+  private final Window window =
+      Window.ofSeconds(Instant.now().getEpochSecond(), Instant.now().getEpochSecond() + 600);
 
   @TempDir private Path directory;
 
@@ -67,22 +69,30 @@ final class SalvageTest {
     }
     Directories.deleteTree(directory.resolve("data/r0-1"));
     assertThat(runSalvage(1)).contains("no data directory was supplied for r0-1");
-    assertThat(runSalvage(0, "--lost=r0-1")).contains("shard 0, partition 0: complete", "may be lost");
+    assertThat(runSalvage(0, "--lost=r0-1"))
+        .contains("shard 0, partition 0: complete", "may be lost");
 
     try (TestCluster successor = new TestCluster(restoreCluster(), "");
-        SkywayClient client = SkywayClient.connect(successor.clientConfig.withTimeouts(Duration.ofSeconds(2), Duration.ofSeconds(2)));
+        SkywayClient client =
+            SkywayClient.connect(
+                successor.clientConfig.withTimeouts(Duration.ofSeconds(2), Duration.ofSeconds(2)));
         SkywayClient resender = SkywayClient.connect(successor.clientConfig.withResending(true))) {
       checkKeptPlans(successor.client, crossing, kept, healthy);
       assertThat(successor.client.confirmClearance(healthy.id()).cleared()).isTrue();
       Plan rival = createFlight("rival", 1, damagedCell);
-      for (ThrowingCallable call : List.<ThrowingCallable>of(() -> client.submitPlan(rival), () -> client.confirmClearance(kept.id()))) {
-        assertThatThrownBy(call).hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE).hasMessageContaining("damaged zone");
+      for (ThrowingCallable call :
+          List.<ThrowingCallable>of(
+              () -> client.submitPlan(rival), () -> client.confirmClearance(kept.id()))) {
+        assertThatThrownBy(call)
+            .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE)
+            .hasMessageContaining("damaged zone");
       }
       assertThat(resender.submitPlan(lost).status()).isEqualTo(PlanStatus.ADMITTED);
 
       String clusterOption = "--cluster=" + successor.cluster.getPath();
       runCommand(0, "backup", clusterOption, "--output=" + directory.resolve("later-backup"));
-      assertThat(runCommand(0, "config", "show", clusterOption, "--no-session")).contains("damaged zones: 1 former partition");
+      assertThat(runCommand(0, "config", "show", clusterOption, "--no-session"))
+          .contains("damaged zones: 1 former partition");
       runCommand(0, "config", "release-zones", clusterOption, "--no-session");
       assertThat(successor.client.submitPlan(rival).status()).isEqualTo(PlanStatus.EXCLUDED);
       assertThat(successor.client.confirmClearance(kept.id()).cleared()).isTrue();
@@ -98,7 +108,8 @@ final class SalvageTest {
     }
     runSalvage(0);
     Path restored = restoreCluster();
-    LocalCluster newNodes = new LocalCluster(ClusterDirectory.open(restored.resolve("cluster")), restored, List.of());
+    LocalCluster newNodes =
+        new LocalCluster(ClusterDirectory.open(restored.resolve("cluster")), restored, List.of());
     try {
       newNodes.startNode("r0-0");
       requireExit(oldNodes, "r1-0");
@@ -118,24 +129,34 @@ final class SalvageTest {
   @ValueSource(strings = {"format-1.zip", "format-2.zip"})
   void readsReleasedFormat(String fixtureName) throws Exception {
     extractFixture(fixtureName);
-    assertThat(runSalvage(0)).contains(Files.readString(directory.resolve("digest")), "in doubt: 0");
+    assertThat(runSalvage(0))
+        .contains(Files.readString(directory.resolve("digest")), "in doubt: 0");
     restoreCluster();
   }
 
   @Test
   void mergesReleasedGenerationWithItsBackupsAndArchive() throws Exception {
     extractFixture("format-2-maintained.zip");
-    runSalvage(0, "--backup=" + directory.resolve("backups"), "--backup=" + directory.resolve("archive"));
+    runSalvage(
+        0, "--backup=" + directory.resolve("backups"), "--backup=" + directory.resolve("archive"));
     List<String> plans = new ArrayList<>();
-    var _ = new BackupFile(directory.resolve("salvaged")).scanPlans(plan -> plans.add(Positions.formatPosition(plan.position()) + " " + plan.getId()));
-    assertThat(Pattern.compile("(?m)^\\w{16} \\w{48}").matcher(Files.readString(directory.resolve("expected-state"))).results())
+    var _ =
+        new BackupFile(directory.resolve("salvaged"))
+            .scanPlans(
+                plan -> plans.add(Positions.formatPosition(plan.position()) + " " + plan.getId()));
+    assertThat(
+            Pattern.compile("(?m)^\\w{16} \\w{48}")
+                .matcher(Files.readString(directory.resolve("expected-state")))
+                .results())
         .isNotEmpty()
         .allMatch(expected -> plans.contains(expected.group()));
     restoreCluster();
   }
 
   private void extractFixture(String name) throws Exception {
-    try (FileSystem fixture = FileSystems.newFileSystem(Path.of(Objects.requireNonNull(getClass().getResource("/" + name)).toURI()));
+    try (FileSystem fixture =
+            FileSystems.newFileSystem(
+                Path.of(Objects.requireNonNull(getClass().getResource("/" + name)).toURI()));
         Stream<Path> entries = Files.list(fixture.getPath("/"))) {
       for (Path entry : entries.toList()) {
         DurableFiles.copyDirectory(entry, directory.resolve(entry.getFileName().toString()));
@@ -144,14 +165,20 @@ final class SalvageTest {
   }
 
   /** Only the old cluster's tokens and feed positions count as lost. */
-  private static void checkKeptPlans(SkywayClient client, Plan plan, SubmitAnswer first, SubmitAnswer second) throws InterruptedException {
+  private static void checkKeptPlans(
+      SkywayClient client, Plan plan, SubmitAnswer first, SubmitAnswer second)
+      throws InterruptedException {
     client.getSession().advanceToken(first.session());
-    assertThatThrownBy(client::readState).hasFieldOrPropertyWithValue("code", ErrorCode.HISTORY_LOST);
-    assertThatThrownBy(() -> client.openFeed(first.position())).hasFieldOrPropertyWithValue("code", ErrorCode.HISTORY_LOST);
+    assertThatThrownBy(client::readState)
+        .hasFieldOrPropertyWithValue("code", ErrorCode.HISTORY_LOST);
+    assertThatThrownBy(() -> client.openFeed(first.position()))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.HISTORY_LOST);
 
     assertThat(client.readPlan(first.id()).position()).isEqualTo(first.position());
     assertThat(client.findPlans(plan.operator(), plan.reference())).hasSize(1);
-    assertThat(client.listPlans(first.position(), 10, false).plans()).extracting(ListedPlan::id).containsExactly(second.id());
+    assertThat(client.listPlans(first.position(), 10, false).plans())
+        .extracting(ListedPlan::id)
+        .containsExactly(second.id());
     FeedEvent event = takeVerdict(client, Positions.formatPosition(Positions.ORIGIN));
     assertThat(event.position()).isEqualTo(first.position());
     assertThat(takeVerdict(client, event.getId()).position()).isEqualTo(second.position());
@@ -159,7 +186,8 @@ final class SalvageTest {
     assertThat(client.readState().admitted()).isEqualTo(2);
   }
 
-  private static FeedEvent takeVerdict(SkywayClient client, String after) throws InterruptedException {
+  private static FeedEvent takeVerdict(SkywayClient client, String after)
+      throws InterruptedException {
     try (Feed feed = client.openFeed(after)) {
       while (true) {
         FeedEvent event = Objects.requireNonNull(feed.takeEvent());
@@ -176,7 +204,9 @@ final class SalvageTest {
     while (nodes.getProcess(name).isRunning()) {
       Thread.sleep(100);
     }
-    assertThat(nodes.getLogFile(name)).content().contains("was salvaged, and its successor has started");
+    assertThat(nodes.getLogFile(name))
+        .content()
+        .contains("was salvaged, and its successor has started");
   }
 
   private ClusterDirectory createCluster(int regionCount, int shardCount) throws IOException {
@@ -193,7 +223,11 @@ final class SalvageTest {
 
   private String runSalvage(int expectedExitCode, String... options) {
     Stream<String> arguments =
-        Stream.of("salvage", "--cluster=" + directory.resolve("cluster"), "--data-root=" + directory.resolve("data"), "--output=" + directory.resolve("salvaged"));
+        Stream.of(
+            "salvage",
+            "--cluster=" + directory.resolve("cluster"),
+            "--data-root=" + directory.resolve("data"),
+            "--output=" + directory.resolve("salvaged"));
     return runCommand(expectedExitCode, Stream.concat(arguments, Stream.of(options)).toArray());
   }
 
@@ -210,7 +244,15 @@ final class SalvageTest {
   }
 
   private Plan createFlight(String reference, long layerMask, long... cells) {
-    return new Plan("acme", reference, 4, 60, false, List.of(new Reservation(CellSet.of(cells), layerMask, window)), List.of(), List.of());
+    return new Plan(
+        "acme",
+        reference,
+        4,
+        60,
+        false,
+        List.of(new Reservation(CellSet.of(cells), layerMask, window)),
+        List.of(),
+        List.of());
   }
 
   private static long findCell(ClusterDirectory cluster, int shard) {

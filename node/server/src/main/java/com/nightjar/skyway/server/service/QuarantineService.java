@@ -158,13 +158,14 @@ public final class QuarantineService {
     }
     Caller caller = context.caller();
     return new RequestContext(
-        caller.isAuthority()
-            ? new Caller(
-                owner, Set.of(Scope.PLANS, Scope.CONSTRAINTS, Scope.EMERGENCY), caller.expiry())
-            : caller,
-        position,
-        context.executor(),
-        Consistency.DEFAULT,
-        context.account()).withResent(context.isResent());
+            caller.isAuthority()
+                ? new Caller(
+                    owner, Set.of(Scope.PLANS, Scope.CONSTRAINTS, Scope.EMERGENCY), caller.expiry())
+                : caller,
+            position,
+            context.executor(),
+            Consistency.DEFAULT,
+            context.account())
+        .withResent(context.isResent());
   }
 }

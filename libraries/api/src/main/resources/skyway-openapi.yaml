@@ -760,6 +760,7 @@ components:
           type: integer
           minimum: 1
           maximum: 2
+        import_errors: {description: The count of zones that the plan's import left open. It is not saved., type: integer, minimum: 0}
         airspace:
           description: The settings for which the plan was made. It is refused if they differ from the cluster's.
           type: object
@@ -1188,6 +1189,7 @@ components:
                   jwks: {description: The text of a JWK set., type: string}
                   jwks_url: {type: string}
                   ca_certificates: {description: PEM., type: string}
+                  privileged_scopes: {type: array, items: {type: string, enum: [authority, configuration, read]}}
     Violations:
       type: object
       required: [ids, complete, applied_set]
@@ -1204,6 +1206,7 @@ components:
         operator: {$ref: "#/components/schemas/Label"}
         suspended: {type: boolean}
         tokens_revoked_before: {$ref: "#/components/schemas/Time"}
+        token_generation: {description: The cluster's own tokens need a claim generation of at least this., type: integer, minimum: 1}
         max_request_rate: {type: integer, minimum: 1}
         max_memory_bytes: {type: integer, minimum: 1}
         max_zone_unit_triples: {type: integer, minimum: 1}

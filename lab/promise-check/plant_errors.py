@@ -1,6 +1,7 @@
 """Plants one error at a time in a passing history, and requires the checker to report it."""
 
 import argparse
+import itertools
 import sys
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
@@ -173,6 +174,32 @@ def clear_withdrawn_flight(events):
     next(select_events(events, "clearance", lambda e: e["id"] in withdrawn_ids))["answer"]["cleared"] = True
 
 
+def insert_early_events(events, event_count, **fields):
+    """Sends a plan to the authority early, before its verdict event, and returns that."""
+    feed = [*select_events(events, "feed", lambda e: e["operator"] == "authority")]
+    previous, event = next(
+        (previous, event)
+        for previous, event in itertools.pairwise(feed)
+        if event["data"]["type"] == "verdict" and event["data"]["replaced"]
+    )
+    data = event["data"] | {"type": "replacement", "position": previous["id"]} | fields
+    index = events.index(event)
+    events[index:index] = [event | {"id": previous["id"], "data": data}] * event_count
+    return event
+
+
+def repeat_early_event(events):
+    insert_early_events(events, 2)
+
+
+def invent_early_withdrawal(events):
+    insert_early_events(events, 1, replaced=["0" * 48])
+
+
+def omit_verdict_after_early_event(events):
+    events.remove(insert_early_events(events, 1))
+
+
 def omit_covered_flights(events):
     for event in select_events(events, "feed"):
         event["data"]["covered"] = []
@@ -252,6 +279,9 @@ PLANTED_ERRORS = {
     answer_session_from_old_state: "a session read includes acknowledged plans",
     omit_listed_plan: "a listing has no gap and no foreign plan",
     omit_feed_event: "the feed has no gap and no repetition",
+    repeat_early_event: "the feed has no gap and no repetition",
+    invent_early_withdrawal: "the feed has no gap and no repetition",
+    omit_verdict_after_early_event: "the feed has no gap and no repetition",
     acknowledge_on_minority: "a minority acknowledges nothing",
     open_api_early: "a rejoining node opens its API only when it serves",
     refuse_after_recovery: "every node acknowledges after a fault",

@@ -117,8 +117,9 @@ final class PositionLeadScheduleTest {
     nodes.get(1).getMachine().correctClock();
     nodes.get(0).getMachine().correctClock();
     script.loop.runFor(11 * SECOND_MICROS);
-    // After a pause of all nodes, each stream has an election.
-    script.cluster.skipTime(2 * CLOCK_ERROR_MICROS);
+    script.loop.runFor(2 * CLOCK_ERROR_MICROS);
+    // After a pause of all nodes that is too short for a recovery, each stream has an election.
+    script.cluster.skipTime(5 * SECOND_MICROS);
     script.loop.runFor(3 * SECOND_MICROS);
 
     var submission = script.sendPlan(nodes.get(1), script.createFlight(1, script.getCell(0)));

@@ -44,6 +44,9 @@ The two `recovery-model-*.patch` files are separate changes to the C++ model of 
 | | [slow-minority](slow-minority.md) | How do the watermark lead and the fence replace quiet zones? |
 | | [frame-pacing](frame-pacing.md) | When are frames sent and logs synced? |
 | | [recovery](recovery.md) | Which disks prove that nothing is lost? |
+| | [first-start](first-start.md) | What tells a new cluster from one without its data volumes? |
+| | [pause-fence](pause-fence.md) | What stops the earlier process of a moved node? |
+| | [forced-recovery-removal](forced-recovery-removal.md) | What must remain of a deleted recovery, for the data that it wrote? |
 | | [clocks](clocks.md) | How does a cluster survive wrong clocks on a majority? |
 | | [cross-shard-plans](cross-shard-plans.md) | How does a plan span shards without locks? |
 | | [shard-failover](shard-failover.md) | How does a request get past a shard's failed nodes? |

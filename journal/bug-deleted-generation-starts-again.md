@@ -1,7 +1,7 @@
 # An erased node starts a deleted generation again
 
 Reports: layout 1, layout 8, recovery retest 4
-Status: partly fixed
+Status: fixed
 
 An independent tester (a model) of layout changes found it. After one region grew to three, the first node lost its disk, made a first start of the
 deleted generation, and booked a full cell again. A node whose peers were all replaced while it was down never learned the layout.
@@ -18,17 +18,18 @@ A second tester rebuilt a whole shard after a split. The other shard connected w
 `LayoutFaultClusterTest` has a test for each mechanism.
 
 A start beside no running majority takes 1 s longer. The peer protocol has a new document, and the systemd unit a writable directory. Members poll each absent
-member twice a second; that cost was not measured. A node with only its original files that is also cut off from all added nodes sees exactly what a new
-cluster sees, so no rule can stop it. It ends that generation when the first offer arrives.
+member twice a second; that cost was not measured.
 
-**Why the remainder has no fix.** Take the output of `init` for one region. In one history it is first started on some later day. In the other it ran, grew to three regions, and is rebuilt from a copy on that
-day, cut off from the added regions. The node reads the same files, the same empty directory and the same clock, and receives no message. `skyway node` must serve in the first history, so it serves in the second.
-The same holds for any number of original regions, if all are rebuilt.
+**The remainder.** A node with only its original files, cut off from all added nodes, saw exactly what a new cluster sees. Release 0.3.0 called that unfixable, because each option below failed.
 
 | option | why it fails |
 |---|---|
 | A first start consumes a token of `init`. | The copy still has the token. |
 | The added nodes revoke the original certificates. | The rebuilt nodes and their clients never hear of it. |
 | Clients' sessions reveal the earlier history. | A client without a session still books the occupied cell. |
-| The files of `init` expire, and a change waits until then; or every first start needs `cluster bootstrap`. | Either would work, but `skyway node` alone would no longer make a first start, which existing deployments rely on. |
+| Every first start needs `cluster bootstrap`. | `skyway node` alone would no longer make a first start. |
 | Refuse changes that leave the original regions a minority. | One region could never grow to three. |
+
+**Fix.** The files of `init` now allow an automatic first start for one hour, and the machine keeps a start marker. [First start](first-start.md) has the design, and the limit within that hour.
+
+**Test.** `test_rebuilt_first_node_waits_while_the_added_regions_are_paused`, on the same machine and on a new one. Both fail with 0.3.0.

@@ -22,7 +22,8 @@ A connected majority with intact disks refused everything: after overlapping fai
 | two processes under one name on one machine | The second cannot lock the record, and runs without one. |
 | a reverted snapshot of disk and memory | The record is void once the wall clock has stepped by 2 s against the uptime. So is an incarnation for which a peer echoes another process. |
 | another local user | The directory must belong to the node's user, with mode 700, on a tmpfs. Otherwise there is no record, and a warning. |
-| deleted clusters | The newest 1,024 records stay. |
+| deleted clusters | The newest 2,048 records and start markers stay. |
+| a record that is deleted while the node runs, as by `RemoveIPC` | A write checks the path at most every 100 ms, and creates the file again. |
 
 The systemd unit needs no change, by systemd's source: `PrivateDevices` binds the host's `/dev/shm`. It was not run under systemd.
 
@@ -47,7 +48,7 @@ A record that expires would be safe only if every attestation and forced recover
 Seed 69922 of 3 members breaks a lemma: two members are attested while the missing one runs, which the statement denies, and a disk is then erased. The other 999,999 seeds of 3 to 12 members pass.
 Two weakened rules left the list, because no search breaks them once an absence is required: to resume from an unfinished recovery, and with f + 1 members.
 The model still loses an entry if a node is attested on a new machine while its earlier process is only paused and holds an absence. By reasoning, the proxy that it held before had the same effect.
-The statement of `cluster attest` therefore now includes that no earlier machine runs again.
+A [pause fence](pause-fence.md) now prevents that loss, with an absence and with a proxy. It adds one wait: all voters pause for 10 s while a node is missing.
 
 **Cost.** One write to a tmpfs for each log sync, two flags and masks in frames, one peer message and one log operation.
 Beside a silent minority, a power loss or a lost disk that leaves fewer than f + 1 voters now waits for the missing nodes or an operator. After 30 s of silence it used to recover by proxy.

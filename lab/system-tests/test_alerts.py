@@ -24,7 +24,11 @@ def test_expiry_alert_stays_while_the_node_serves_its_old_certificate():
     with Cluster(region_count=1, is_secure=True, clock_offset_seconds=-727 * DAY_SECONDS, auto_start=False) as cluster:
         (node,) = cluster.names
         cluster.clock_offset_seconds = 0
-        cluster.start_nodes()
+        cluster.launch_nodes()
+        cluster.wait_until_live()
+        cluster.issue_token("authority", "authority")
+        cluster.run_command("cluster", "bootstrap")
+        cluster.wait_until_healthy()
         prometheus = Prometheus(cluster)
         wait_until(lambda: alert in prometheus.list_active_alerts(), 30, f"{alert} fires before the renewal")
         cluster.run_command("reconfigure", "certificates")

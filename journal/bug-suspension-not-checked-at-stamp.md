@@ -27,4 +27,4 @@ sends it once more (`FinalRefusalTest.authorizesPlanAgainAfterConcurrentChangeOf
 
 A node that was cut off for under 1.5 s could still save a plan that was sent after the suspension's answer. That answer now waits until the change is 2 s old, by which
 time a node has either received it or stopped proposing. A round trip for each plan would have closed the gap too, but on the main path.
-Test: `test_briefly_isolated_node_saves_no_plan_that_is_sent_after_a_suspension`.
+Test: `test_briefly_isolated_node_saves_no_plan_that_is_sent_after_a_suspension`. In it 0.3.0 proposed the plan and answered 504; that such a plan can then commit is reasoned.

@@ -89,7 +89,7 @@ def change_capacity_by_request(cluster):
 
 def change_capacity_by_command(cluster):
     output = cluster.run_command("config", "airspace", f"--cells={CELL}", "--capacity=0", check=False).output
-    require("applied:" in output or "refused:" in output, output)
+    require("applied:" in output or "refused:" in output or "confirm-time" in output, output)
     return "admitted" if "applied:" in output else "excluded"
 
 

@@ -288,7 +288,8 @@ class FlightCommandsTest {
     assertThat(result.errors()).contains("NOT CLOSED");
     assertThat(result.exitCode()).isOne();
     assertThat(result.parseLines()).hasSize(1);
-    CommandResult submission = runCommand(1, "authority", "submit", cluster.writeFile(result.output()));
+    CommandResult submission =
+        runCommand(1, "authority", "submit", cluster.writeFile(result.output()));
     assertThat(submission.output()).contains("admitted");
     assertThat(submission.errors()).contains("NOT CLOSED");
   }

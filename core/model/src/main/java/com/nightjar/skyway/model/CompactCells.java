@@ -22,14 +22,15 @@ public final class CompactCells {
       return cells.stream().toArray();
     }
     LongArrayList stack = new LongArrayList();
-    for (int index = 0; index < cells.size(); index++) {
-      long cell = cells.getCell(index);
+    for (int index = 0; index < cells.size(); ) {
+ boolean isFullTile = index > 0 && cells.findTileEnd(index) - index == PlanSize.TILE_CELL_COUNT;
+ long cell = isFullTile ? getAncestor(cells.getCell(index), PlanSize.TILE_DEPTH) : cells.getCell(index);
+ index += isFullTile ? PlanSize.TILE_CELL_COUNT : 1;
       while (stack.size() >= CHILD_COUNT && endsWithSiblings(stack, cell)) {
         for (int count = 1; count < CHILD_COUNT; count++) {
           stack.popLong();
         }
-        int parentResolution = Cells.getResolution(cell) - 1;
-        cell = Cells.createCell(Cells.getPath(cell, parentResolution), parentResolution);
+        cell = getAncestor(cell, 1);
       }
       stack.addLong(cell);
     }
@@ -71,7 +72,9 @@ public final class CompactCells {
     return CellSet.of(expanded.toLongArray()).packCells();
   }
 
-  private static boolean isParent(long cell, int resolution) {
+  private static long getAncestor(long cell, int depth) { int resolution = Cells.getResolution(cell) - depth; return Cells.createCell(Cells.getPath(cell, resolution), resolution); }
+
+private static boolean isParent(long cell, int resolution) {
     return Cells.getResolution(cell) < resolution && Cells.isValidCell(cell);
   }
 

@@ -1,5 +1,8 @@
 package com.nightjar.skyway.workload;
 
+import java.util.Objects;
+import java.util.HashMap;
+import java.util.Map;
 import com.nightjar.skyway.model.AirspaceConfig;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Cells;
@@ -28,13 +31,15 @@ final class LargePlanScenario implements Scenario {
   private final int ratePerSecond;
   private final Scenario rush;
   private final Country country;
-  private final SplittableRandom random;
+  private final SplittableRandom random; private final Map<Metro, CellSet> frozenCellsByMetro = new HashMap<>();
 
   LargePlanScenario(WorkloadConfig config, Scenario rush, SplittableRandom random) {
     ratePerSecond = config.ratePerSecond();
     this.rush = rush;
     country = new Country(config);
     this.random = random;
+ // During a run, this would delay the sending of other operations.
+ Metro.ALL.forEach(metro -> frozenCellsByMetro.put(metro, createFrozenCells(metro)));
   }
 
   @Override
@@ -58,7 +63,7 @@ final class LargePlanScenario implements Scenario {
               Plans.createFlight(
                   "long-range", "survey" + index, 1, 60, createSurvey(hubCell, slot));
           default ->
-              Plans.createOrder(Plans.AUTHORITY, "freeze" + index, createFreeze(hubCell, slot));
+              Plans.createOrder(Plans.AUTHORITY, "freeze" + index, createFreeze(hub.layout().getMetro(), slot));
         };
     return new Operation.Submit(atMicros, hub.layout().getNearestRegion(), plan, List.of());
   }
@@ -92,18 +97,17 @@ final class LargePlanScenario implements Scenario {
   }
 
   /** It lasts one slot, so that it changes few of the rush's verdicts. */
-  private static List<Constraint> createFreeze(long center, long slot) {
-    int resolution = Cells.getResolution(center);
-    CellSet tiles =
-        createDisk(
-            Cells.H3.cellToParent(center, resolution - PlanSize.TILE_DEPTH),
-            FREEZE_TILE_RING_COUNT);
-    return List.of(
-        new Constraint.Freeze(
-            Plans.createSlotWindow(slot, 1), CompactCells.expandCells(tiles, resolution)));
-  }
+  private List<Constraint> createFreeze(Metro metro, long slot) {
+ return List.of(new Constraint.Freeze(Plans.createSlotWindow(slot, 1), Objects.requireNonNull(frozenCellsByMetro.get(metro))));
+}
 
-  private static CellSet createDisk(long center, int ringCount) {
+private static CellSet createFrozenCells(Metro metro) {
+ int resolution = AirspaceConfig.DEFAULT.cellResolution();
+ long tile = Cells.H3.latLngToCell(metro.latitude(), metro.longitude(), resolution - PlanSize.TILE_DEPTH);
+ return CompactCells.expandCells(createDisk(tile, FREEZE_TILE_RING_COUNT), resolution);
+}
+
+private static CellSet createDisk(long center, int ringCount) {
     return CellSet.of(
         Cells.H3.gridDisk(center, ringCount).stream().mapToLong(Long::longValue).toArray());
   }

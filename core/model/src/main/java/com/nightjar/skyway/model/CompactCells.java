@@ -23,9 +23,13 @@ public final class CompactCells {
     }
     LongArrayList stack = new LongArrayList();
     for (int index = 0; index < cells.size(); ) {
- boolean isFullTile = index > 0 && cells.findTileEnd(index) - index == PlanSize.TILE_CELL_COUNT;
- long cell = isFullTile ? getAncestor(cells.getCell(index), PlanSize.TILE_DEPTH) : cells.getCell(index);
- index += isFullTile ? PlanSize.TILE_CELL_COUNT : 1;
+      boolean isFullTile =
+          index > 0 && cells.findTileEnd(index) - index == PlanSize.TILE_CELL_COUNT;
+      long cell =
+          isFullTile
+              ? getAncestor(cells.getCell(index), PlanSize.TILE_DEPTH)
+              : cells.getCell(index);
+      index += isFullTile ? PlanSize.TILE_CELL_COUNT : 1;
       while (stack.size() >= CHILD_COUNT && endsWithSiblings(stack, cell)) {
         for (int count = 1; count < CHILD_COUNT; count++) {
           stack.popLong();
@@ -72,9 +76,12 @@ public final class CompactCells {
     return CellSet.of(expanded.toLongArray()).packCells();
   }
 
-  private static long getAncestor(long cell, int depth) { int resolution = Cells.getResolution(cell) - depth; return Cells.createCell(Cells.getPath(cell, resolution), resolution); }
+  private static long getAncestor(long cell, int depth) {
+    int resolution = Cells.getResolution(cell) - depth;
+    return Cells.createCell(Cells.getPath(cell, resolution), resolution);
+  }
 
-private static boolean isParent(long cell, int resolution) {
+  private static boolean isParent(long cell, int resolution) {
     return Cells.getResolution(cell) < resolution && Cells.isValidCell(cell);
   }
 

@@ -1,8 +1,5 @@
 package com.nightjar.skyway.workload;
 
-import java.util.Objects;
-import java.util.HashMap;
-import java.util.Map;
 import com.nightjar.skyway.model.AirspaceConfig;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Cells;
@@ -13,7 +10,10 @@ import com.nightjar.skyway.model.PlanSize;
 import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.Window;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 
 /**
@@ -31,15 +31,16 @@ final class LargePlanScenario implements Scenario {
   private final int ratePerSecond;
   private final Scenario rush;
   private final Country country;
-  private final SplittableRandom random; private final Map<Metro, CellSet> frozenCellsByMetro = new HashMap<>();
+  private final SplittableRandom random;
+  private final Map<Metro, CellSet> frozenCellsByMetro = new HashMap<>();
 
   LargePlanScenario(WorkloadConfig config, Scenario rush, SplittableRandom random) {
     ratePerSecond = config.ratePerSecond();
     this.rush = rush;
     country = new Country(config);
     this.random = random;
- // During a run, this would delay the sending of other operations.
- Metro.ALL.forEach(metro -> frozenCellsByMetro.put(metro, createFrozenCells(metro)));
+    // During a run, this would delay the sending of other operations.
+    Metro.ALL.forEach(metro -> frozenCellsByMetro.put(metro, createFrozenCells(metro)));
   }
 
   @Override
@@ -63,7 +64,8 @@ final class LargePlanScenario implements Scenario {
               Plans.createFlight(
                   "long-range", "survey" + index, 1, 60, createSurvey(hubCell, slot));
           default ->
-              Plans.createOrder(Plans.AUTHORITY, "freeze" + index, createFreeze(hub.layout().getMetro(), slot));
+              Plans.createOrder(
+                  Plans.AUTHORITY, "freeze" + index, createFreeze(hub.layout().getMetro(), slot));
         };
     return new Operation.Submit(atMicros, hub.layout().getNearestRegion(), plan, List.of());
   }
@@ -98,16 +100,21 @@ final class LargePlanScenario implements Scenario {
 
   /** It lasts one slot, so that it changes few of the rush's verdicts. */
   private List<Constraint> createFreeze(Metro metro, long slot) {
- return List.of(new Constraint.Freeze(Plans.createSlotWindow(slot, 1), Objects.requireNonNull(frozenCellsByMetro.get(metro))));
-}
+    return List.of(
+        new Constraint.Freeze(
+            Plans.createSlotWindow(slot, 1),
+            Objects.requireNonNull(frozenCellsByMetro.get(metro))));
+  }
 
-private static CellSet createFrozenCells(Metro metro) {
- int resolution = AirspaceConfig.DEFAULT.cellResolution();
- long tile = Cells.H3.latLngToCell(metro.latitude(), metro.longitude(), resolution - PlanSize.TILE_DEPTH);
- return CompactCells.expandCells(createDisk(tile, FREEZE_TILE_RING_COUNT), resolution);
-}
+  private static CellSet createFrozenCells(Metro metro) {
+    int resolution = AirspaceConfig.DEFAULT.cellResolution();
+    long tile =
+        Cells.H3.latLngToCell(
+            metro.latitude(), metro.longitude(), resolution - PlanSize.TILE_DEPTH);
+    return CompactCells.expandCells(createDisk(tile, FREEZE_TILE_RING_COUNT), resolution);
+  }
 
-private static CellSet createDisk(long center, int ringCount) {
+  private static CellSet createDisk(long center, int ringCount) {
     return CellSet.of(
         Cells.H3.gridDisk(center, ringCount).stream().mapToLong(Long::longValue).toArray());
   }

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.cli.user;
 
+import java.util.stream.Gatherers;
 import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.cli.ConnectionOptions;
@@ -28,6 +29,8 @@ import picocli.CommandLine.Mixin;
     name = "cancel",
     description = "Cancels plans, by id or by reference, and frees their airspace.")
 public final class CancelCommand implements Callable<Integer> {
+  private static final int MAX_CONCURRENT_READ_COUNT = 16;
+
   @Mixin private PlanSelector selector;
   @Mixin private ConnectionOptions connection;
   @Mixin private Output output;
@@ -47,7 +50,7 @@ public final class CancelCommand implements Callable<Integer> {
       }
       List<PlanId> ids =
           targets.stream()
-              .flatMap(target -> resolveTarget(client, target).stream())
+              .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_READ_COUNT, target -> resolveTarget(client, target))).flatMap(List::stream)
               .distinct()
               .toList();
       return ChangeSubmitter.submitChange(

@@ -1,5 +1,8 @@
 package com.nightjar.skyway.cli.user;
 
+import com.nightjar.skyway.model.Contingencies;
+import com.nightjar.skyway.server.grpc.v1.SkywayProto;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -166,6 +169,37 @@ class RepeatedClosureClusterTest {
     reopenArea(getClient().closeArea(createClosure(0, 3600)).id());
 
     assertThat(listFreezes()).extracting(ListedPlan::id).containsExactly(otherId);
+  }
+
+  @Test
+  void firstIdNamesDeclarationThatHasMovedBeyondItsWindow() {
+    PlanId flightId = submitAirborneFlight();
+    List<PlanId> ids =
+        Stream.of(-1200, -600, 0)
+            .map(offset -> new Constraint.Freeze(Window.ofSeconds(nowSeconds + offset, nowSeconds + offset + 900), cells))
+            .map(freeze -> getClient().closeArea(Contingencies.createDeclaration("authority", "a", flightId, freeze)).id())
+            .toList();
+
+    assertThat(getClient().readClosure(ids.getFirst()).plans()).containsExactly(ids.getLast());
+  }
+
+  @Test
+  void closesAndExtendsOverGrpc() throws Exception {
+    SkywayProto.Plan.Builder plan = SkywayProto.Plan.newBuilder();
+    try (GrpcTestClient grpc = new GrpcTestClient(cluster, 3, cluster.signToken("authority"))) {
+      PlanAnswer first = getClient().closeArea(createClosure(0, 3600));
+      String firstId = first.id().toString();
+      plan.mergeFrom(
+          grpc.stub.getPlan(SkywayProto.GetPlanRequest.newBuilder().setId(firstId).setSession(first.session()).build()).getPlan());
+      plan.getConstraintsBuilder(0).getWindowBuilder().getEndBuilder().setSeconds(nowSeconds + 7200);
+
+      SkywayProto.GetPlanResponse extension =
+          grpc.stub.closeArea(SkywayProto.CloseAreaRequest.newBuilder().setPlan(plan).build());
+
+      assertThat(extension.getPlan().getReplacesList()).containsExactly(firstId);
+      assertThat(grpc.stub.getClosure(SkywayProto.ClosureRequest.newBuilder().setId(firstId).build()).getPlansList())
+          .containsExactly(extension.getVerdict().getId());
+    }
   }
 
   @Test

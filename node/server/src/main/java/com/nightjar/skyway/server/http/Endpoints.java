@@ -90,25 +90,22 @@ final class Endpoints {
       case SUBMIT_PLAN -> submitPlan(request, context);
       case AMEND_PLAN -> amendPlan(request, context);
       case CHECK_PLAN ->
-          services
+          returnAnswer(services
               .plans()
-              .checkPlan(context, parsePlan(request))
-              .thenApply(Endpoints::createSuccess);
+              .checkPlan(context, parsePlan(request)));
       case GET_PLAN ->
           services
               .reads()
               .getPlan(context, request.getPlanId())
               .thenApply(answer -> Response.createJson(getHttpStatus(answer.status()), answer));
       case GET_CERTIFICATE ->
-          services
+          returnAnswer(services
               .analysis()
-              .getCertificate(context, request.getPlanId())
-              .thenApply(Endpoints::createSuccess);
+              .getCertificate(context, request.getPlanId()));
       case GET_PLAN_ORDER ->
-          services
+          returnAnswer(services
               .analysis()
-              .getOrder(context, request.getPlanId())
-              .thenApply(Endpoints::createSuccess);
+              .getOrder(context, request.getPlanId()));
       case EXPLAIN_PLAN ->
           services
               .reads()
@@ -122,44 +119,26 @@ final class Endpoints {
       case LIST_PLANS ->
           listPlans(request, context).thenApply(answer -> createListingResponse(context, answer));
       case LIST_ACTIVE_PLANS -> listActivePlans(request, context);
-      case FIND_ALTERNATIVES ->
-          services
-              .flights()
-              .findAlternatives(
-                  context,
-                  parsePlan(request),
-                  request.getLongParameter(
-                      "max_delay_seconds", FlightService.DEFAULT_MAX_DELAY_SECONDS))
-              .thenApply(Endpoints::createSuccess);
-      case GET_CLEARANCE ->
-          services
-              .flights()
-              .confirmFlight(context, request.getPlanId())
-              .thenApply(answer ->
-                  createClearanceResponse(context, answer)
-                      .addHeader(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE));
+      case FIND_ALTERNATIVES -> findAlternatives(request, context);
+      case GET_CLEARANCE -> getClearance(request, context);
       case CLOSE_AREA ->
-          services
+          returnAnswer(services
               .closures()
-              .closeArea(context, parsePlan(request), request.getTimeParameter("as_of"))
-              .thenApply(Endpoints::createSuccess);
+              .closeArea(context, parsePlan(request), request.getTimeParameter("as_of")));
       case GET_CLOSURE ->
-          services
+          returnAnswer(services
               .closures()
-              .getClosure(context, request.getPlanId())
-              .thenApply(Endpoints::createSuccess);
+              .getClosure(context, request.getPlanId()));
       case CHECK_REVISION ->
-          services
+          returnAnswer(services
               .quarantine()
-              .checkRevision(context, request.getPlanId(), parsePlan(request))
-              .thenApply(Endpoints::createSuccess);
+              .checkRevision(context, request.getPlanId(), parsePlan(request)));
       case REVIEW_PLAN -> reviewPlan(request, context);
       case SUBMIT_FLIGHT -> submitFlight(request, context);
       case CONVERT_FLIGHT ->
-          services
+          returnAnswer(services
               .flights()
-              .convertFlight(context, parseFlight(request))
-              .thenApply(Endpoints::createSuccess);
+              .convertFlight(context, parseFlight(request)));
       case LIST_AREA_HISTORY -> listAreaHistory(request, context);
       case LIST_QUARANTINE ->
           services
@@ -168,7 +147,7 @@ final class Endpoints {
               .thenApply(answer -> createListingResponse(context, answer));
       case LIST_STUBS -> listStubs(request, context);
       case GET_FEED -> openFeed(request, context);
-      case GET_STATE -> services.reads().getState(context).thenApply(Endpoints::createSuccess);
+      case GET_STATE -> returnAnswer(services.reads().getState(context));
       case GET_AIRSPACE -> getAirspace(request, context).thenCompose(Endpoints::returnJson);
       case GET_CONFIGURATION ->
           services
@@ -437,6 +416,29 @@ final class Endpoints {
 
   private static int countCells(List<ClosedArea> closed) {
     return closed.isEmpty() ? 0 : closed.stream().mapToInt(area -> area.cells().size()).sum();
+  }
+
+  private CompletableFuture<Response> getClearance(Request request, RequestContext context) {
+ return services
+              .flights()
+              .confirmFlight(context, request.getPlanId())
+              .thenApply(answer ->
+                  createClearanceResponse(context, answer)
+                      .addHeader(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE));
+ }
+
+  private CompletableFuture<Response> findAlternatives(Request request, RequestContext context) {
+ return returnAnswer(services
+              .flights()
+              .findAlternatives(
+                  context,
+                  parsePlan(request),
+                  request.getLongParameter(
+                      "max_delay_seconds", FlightService.DEFAULT_MAX_DELAY_SECONDS)));
+ }
+
+  private static CompletableFuture<Response> returnAnswer(CompletableFuture<?> answer) {
+    return answer.thenApply(Endpoints::createSuccess);
   }
 
   private Response createClearanceResponse(RequestContext context, ClearanceAnswer answer) {

@@ -84,10 +84,10 @@ public final class ClosureService {
         replica,
         context,
         id,
-        versions.thenApply(found -> new ClosureAnswer(selectTargets(id, found))));
+        versions.thenCompose(found -> selectTargets(context, id, found)));
   }
 
-  private static List<PlanId> selectTargets(PlanId id, List<Version> versions) {
+  private CompletableFuture<ClosureAnswer> selectTargets(RequestContext context, PlanId id, List<Version> versions) {
     Version last = null;
     PlanId nextId = id;
     for (Version version : versions) {
@@ -97,7 +97,11 @@ public final class ClosureService {
       }
     }
     if (last == null) {
-      return List.of(id);
+      return CompletableFuture.completedFuture(new ClosureAnswer(List.of(id)));
+    }
+    // Later versions of a declaration may lie wholly after the window of the first.
+    if (!last.id().equals(id)) {
+      return getClosure(context, last.id());
     }
     Window window = last.window();
     List<PlanId> activeIds =
@@ -106,6 +110,6 @@ public final class ClosureService {
                 version.isActive() && (version.isDeclaration() || version.isConcurrentWith(window)))
             .map(Version::id)
             .toList();
-    return activeIds.isEmpty() ? List.of(last.id()) : activeIds;
+    return CompletableFuture.completedFuture(new ClosureAnswer(activeIds.isEmpty() ? List.of(id) : activeIds));
   }
 }

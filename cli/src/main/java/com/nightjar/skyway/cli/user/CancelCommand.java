@@ -1,6 +1,5 @@
 package com.nightjar.skyway.cli.user;
 
-import java.util.stream.Gatherers;
 import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.cli.ConnectionOptions;
@@ -21,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.stream.Gatherers;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -50,7 +50,10 @@ public final class CancelCommand implements Callable<Integer> {
       }
       List<PlanId> ids =
           targets.stream()
-              .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_READ_COUNT, target -> resolveTarget(client, target))).flatMap(List::stream)
+              .gather(
+                  Gatherers.mapConcurrent(
+                      MAX_CONCURRENT_READ_COUNT, target -> resolveTarget(client, target)))
+              .flatMap(List::stream)
               .distinct()
               .toList();
       return ChangeSubmitter.submitChange(

@@ -1,8 +1,5 @@
 package com.nightjar.skyway.cli.user;
 
-import com.nightjar.skyway.model.Contingencies;
-import com.nightjar.skyway.server.grpc.v1.SkywayProto;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,12 +13,14 @@ import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.Constraint;
+import com.nightjar.skyway.model.Contingencies;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.Window;
+import com.nightjar.skyway.server.grpc.v1.SkywayProto;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -33,6 +32,7 @@ import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -176,8 +176,13 @@ class RepeatedClosureClusterTest {
     PlanId flightId = submitAirborneFlight();
     List<PlanId> ids =
         Stream.of(-1200, -600, 0)
-            .map(offset -> new Constraint.Freeze(Window.ofSeconds(nowSeconds + offset, nowSeconds + offset + 900), cells))
-            .map(freeze -> getClient().closeArea(Contingencies.createDeclaration("authority", "a", flightId, freeze)).id())
+            .map(offset ->
+                new Constraint.Freeze(
+                    Window.ofSeconds(nowSeconds + offset, nowSeconds + offset + 900), cells))
+            .map(freeze ->
+                getClient()
+                    .closeArea(Contingencies.createDeclaration("authority", "a", flightId, freeze))
+                    .id())
             .toList();
 
     assertThat(getClient().readClosure(ids.getFirst()).plans()).containsExactly(ids.getLast());
@@ -190,14 +195,26 @@ class RepeatedClosureClusterTest {
       PlanAnswer first = getClient().closeArea(createClosure(0, 3600));
       String firstId = first.id().toString();
       plan.mergeFrom(
-          grpc.stub.getPlan(SkywayProto.GetPlanRequest.newBuilder().setId(firstId).setSession(first.session()).build()).getPlan());
-      plan.getConstraintsBuilder(0).getWindowBuilder().getEndBuilder().setSeconds(nowSeconds + 7200);
+          grpc.stub
+              .getPlan(
+                  SkywayProto.GetPlanRequest.newBuilder()
+                      .setId(firstId)
+                      .setSession(first.session())
+                      .build())
+              .getPlan());
+      plan.getConstraintsBuilder(0)
+          .getWindowBuilder()
+          .getEndBuilder()
+          .setSeconds(nowSeconds + 7200);
 
       SkywayProto.GetPlanResponse extension =
           grpc.stub.closeArea(SkywayProto.CloseAreaRequest.newBuilder().setPlan(plan).build());
 
       assertThat(extension.getPlan().getReplacesList()).containsExactly(firstId);
-      assertThat(grpc.stub.getClosure(SkywayProto.ClosureRequest.newBuilder().setId(firstId).build()).getPlansList())
+      assertThat(
+              grpc.stub
+                  .getClosure(SkywayProto.ClosureRequest.newBuilder().setId(firstId).build())
+                  .getPlansList())
           .containsExactly(extension.getVerdict().getId());
     }
   }

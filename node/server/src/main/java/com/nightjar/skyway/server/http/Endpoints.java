@@ -89,23 +89,16 @@ final class Endpoints {
     return switch (request.target().route()) {
       case SUBMIT_PLAN -> submitPlan(request, context);
       case AMEND_PLAN -> amendPlan(request, context);
-      case CHECK_PLAN ->
-          returnAnswer(services
-              .plans()
-              .checkPlan(context, parsePlan(request)));
+      case CHECK_PLAN -> returnAnswer(services.plans().checkPlan(context, parsePlan(request)));
       case GET_PLAN ->
           services
               .reads()
               .getPlan(context, request.getPlanId())
               .thenApply(answer -> Response.createJson(getHttpStatus(answer.status()), answer));
       case GET_CERTIFICATE ->
-          returnAnswer(services
-              .analysis()
-              .getCertificate(context, request.getPlanId()));
+          returnAnswer(services.analysis().getCertificate(context, request.getPlanId()));
       case GET_PLAN_ORDER ->
-          returnAnswer(services
-              .analysis()
-              .getOrder(context, request.getPlanId()));
+          returnAnswer(services.analysis().getOrder(context, request.getPlanId()));
       case EXPLAIN_PLAN ->
           services
               .reads()
@@ -122,23 +115,21 @@ final class Endpoints {
       case FIND_ALTERNATIVES -> findAlternatives(request, context);
       case GET_CLEARANCE -> getClearance(request, context);
       case CLOSE_AREA ->
-          returnAnswer(services
-              .closures()
-              .closeArea(context, parsePlan(request), request.getTimeParameter("as_of")));
+          returnAnswer(
+              services
+                  .closures()
+                  .closeArea(context, parsePlan(request), request.getTimeParameter("as_of")));
       case GET_CLOSURE ->
-          returnAnswer(services
-              .closures()
-              .getClosure(context, request.getPlanId()));
+          returnAnswer(services.closures().getClosure(context, request.getPlanId()));
       case CHECK_REVISION ->
-          returnAnswer(services
-              .quarantine()
-              .checkRevision(context, request.getPlanId(), parsePlan(request)));
+          returnAnswer(
+              services
+                  .quarantine()
+                  .checkRevision(context, request.getPlanId(), parsePlan(request)));
       case REVIEW_PLAN -> reviewPlan(request, context);
       case SUBMIT_FLIGHT -> submitFlight(request, context);
       case CONVERT_FLIGHT ->
-          returnAnswer(services
-              .flights()
-              .convertFlight(context, parseFlight(request)));
+          returnAnswer(services.flights().convertFlight(context, parseFlight(request)));
       case LIST_AREA_HISTORY -> listAreaHistory(request, context);
       case LIST_QUARANTINE ->
           services
@@ -419,23 +410,24 @@ final class Endpoints {
   }
 
   private CompletableFuture<Response> getClearance(Request request, RequestContext context) {
- return services
-              .flights()
-              .confirmFlight(context, request.getPlanId())
-              .thenApply(answer ->
-                  createClearanceResponse(context, answer)
-                      .addHeader(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE));
- }
+    return services
+        .flights()
+        .confirmFlight(context, request.getPlanId())
+        .thenApply(answer ->
+            createClearanceResponse(context, answer)
+                .addHeader(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE));
+  }
 
   private CompletableFuture<Response> findAlternatives(Request request, RequestContext context) {
- return returnAnswer(services
-              .flights()
-              .findAlternatives(
-                  context,
-                  parsePlan(request),
-                  request.getLongParameter(
-                      "max_delay_seconds", FlightService.DEFAULT_MAX_DELAY_SECONDS)));
- }
+    return returnAnswer(
+        services
+            .flights()
+            .findAlternatives(
+                context,
+                parsePlan(request),
+                request.getLongParameter(
+                    "max_delay_seconds", FlightService.DEFAULT_MAX_DELAY_SECONDS)));
+  }
 
   private static CompletableFuture<Response> returnAnswer(CompletableFuture<?> answer) {
     return answer.thenApply(Endpoints::createSuccess);

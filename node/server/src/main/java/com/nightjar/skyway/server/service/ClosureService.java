@@ -81,13 +81,11 @@ public final class ClosureService {
                 },
                 workers);
     return RemovedPlans.reportRemoval(
-        replica,
-        context,
-        id,
-        versions.thenCompose(found -> selectTargets(context, id, found)));
+        replica, context, id, versions.thenCompose(found -> selectTargets(context, id, found)));
   }
 
-  private CompletableFuture<ClosureAnswer> selectTargets(RequestContext context, PlanId id, List<Version> versions) {
+  private CompletableFuture<ClosureAnswer> selectTargets(
+      RequestContext context, PlanId id, List<Version> versions) {
     Version last = null;
     PlanId nextId = id;
     for (Version version : versions) {
@@ -110,6 +108,7 @@ public final class ClosureService {
                 version.isActive() && (version.isDeclaration() || version.isConcurrentWith(window)))
             .map(Version::id)
             .toList();
-    return CompletableFuture.completedFuture(new ClosureAnswer(activeIds.isEmpty() ? List.of(id) : activeIds));
+    return CompletableFuture.completedFuture(
+        new ClosureAnswer(activeIds.isEmpty() ? List.of(id) : activeIds));
   }
 }

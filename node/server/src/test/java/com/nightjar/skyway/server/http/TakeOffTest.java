@@ -1,6 +1,5 @@
 package com.nightjar.skyway.server.http;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.api.AnswerJson;
@@ -20,6 +19,7 @@ import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.Window;
 import java.net.http.HttpClient;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -142,15 +142,33 @@ class TakeOffTest {
   void takeOffOfCoordinatesIsTheirStartAndNotThatOfTheFirstSlot() throws Exception {
     Instant start = Instant.ofEpochSecond(START_SECONDS + 2);
     Map<String, Object> route =
-        Map.of("type", "LineString", "coordinates", List.of(List.of(-96.797, 32.777), List.of(-96.776, 32.789)));
+        Map.of(
+            "type",
+            "LineString",
+            "coordinates",
+            List.of(List.of(-96.797, 32.777), List.of(-96.776, 32.789)));
     List<FlightAnswer> answers = new ArrayList<>();
     for (String reference : List.of("first", "second")) {
       Map<String, Object> plan = Map.of("operator", "acme", "reference", reference, "units", 4);
-      answers.add(submitFlight(Map.of("plan", plan, "coordinates", route, "start", start, "altitude_m", 70, "speed_mps", 15)));
+      answers.add(
+          submitFlight(
+              Map.of(
+                  "plan",
+                  plan,
+                  "coordinates",
+                  route,
+                  "start",
+                  start,
+                  "altitude_m",
+                  70,
+                  "speed_mps",
+                  15)));
     }
 
     assertThat(answers.getLast().delaySeconds()).isPositive();
-    assertThat(answers).allSatisfy(answer -> assertThat(answer.takeOff()).isEqualTo(start.plusSeconds(answer.delaySeconds())));
+    assertThat(answers)
+        .allSatisfy(answer ->
+            assertThat(answer.takeOff()).isEqualTo(start.plusSeconds(answer.delaySeconds())));
   }
 
   private FlightAnswer submitFlight(Map<String, Object> request) throws Exception {

@@ -1267,7 +1267,7 @@ components:
         plan: {$ref: "#/components/schemas/ListedPlan"}
         replaced: {$ref: "#/components/schemas/Ids", description: "The caller's plans that the plan withdrew."}
         covered: {$ref: "#/components/schemas/Ids", description: "The caller's active flights that have yet to pass through the plan's closures."}
-        cursor: {type: string, description: "The event's id, if that is not its position. It also records the events that were sent early."}
+        cursor: {type: string, description: "The event's id, if that is not its position."}
     Airspace:
       type: object
       properties:

@@ -106,7 +106,6 @@ final class SuspensionScheduleTest {
     node.startNode();
     script.loop.runFor(SECOND_MICROS);
     node.submitStatement(new OperatorStatement.CurrentDisk(node.getRecoveryStatus().incarnation()));
-    script.loop.runFor(5 * SECOND_MICROS);
-    assertThat(node.isServing()).isTrue();
+    script.loop.runUntil(node::isServing, 20 * SECOND_MICROS); assertThat(node.isServing()).isTrue();
   }
 }

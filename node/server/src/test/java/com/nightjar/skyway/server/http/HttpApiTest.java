@@ -235,14 +235,10 @@ class HttpApiTest {
     SubmitAnswer flight = client.submitPlan(createFlight("acme", "a", 1));
     server.getReplica().stallListings(/* hasStableMajority= */ true);
     client.submitPlan(createCancellation("faa", flight.id()));
-    String id;
-    try (TestClient.Feed feed = client.openFeed("?after=" + flight.position())) {
-      id = feed.readPlanEvent().getId();
+    FeedEvent early; try (TestClient.Feed feed = client.openFeed("?after=" + flight.position())) { early = feed.readPlanEvent();
     }
 
-    try (TestClient.Feed feed = client.openFeed("?after=" + id)) {
-      assertThat(List.of(feed.readEvent(), feed.readEvent()))
-          .allMatch(event -> event.plan() == null && event.getId().equals(id));
+    try (TestClient.Feed feed = client.openFeed("?after=" + early.getId())) { assertThat(feed.readPlanEvent()).isEqualTo(early); assertThat(List.of(feed.readEvent(), feed.readEvent())) .allMatch(event -> event.plan() == null && event.getId().equals(early.getId()));
     }
   }
 

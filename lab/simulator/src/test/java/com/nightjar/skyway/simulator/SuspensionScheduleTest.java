@@ -106,6 +106,7 @@ final class SuspensionScheduleTest {
     node.startNode();
     script.loop.runFor(SECOND_MICROS);
     node.submitStatement(new OperatorStatement.CurrentDisk(node.getRecoveryStatus().incarnation()));
-    script.loop.runUntil(node::isServing, 20 * SECOND_MICROS); assertThat(node.isServing()).isTrue();
+    script.loop.runUntil(node::isServing, 20 * SECOND_MICROS);
+    assertThat(node.isServing()).isTrue();
   }
 }

@@ -235,10 +235,15 @@ class HttpApiTest {
     SubmitAnswer flight = client.submitPlan(createFlight("acme", "a", 1));
     server.getReplica().stallListings(/* hasStableMajority= */ true);
     client.submitPlan(createCancellation("faa", flight.id()));
-    FeedEvent early; try (TestClient.Feed feed = client.openFeed("?after=" + flight.position())) { early = feed.readPlanEvent();
+    FeedEvent early;
+    try (TestClient.Feed feed = client.openFeed("?after=" + flight.position())) {
+      early = feed.readPlanEvent();
     }
 
-    try (TestClient.Feed feed = client.openFeed("?after=" + early.getId())) { assertThat(feed.readPlanEvent()).isEqualTo(early); assertThat(List.of(feed.readEvent(), feed.readEvent())) .allMatch(event -> event.plan() == null && event.getId().equals(early.getId()));
+    try (TestClient.Feed feed = client.openFeed("?after=" + early.getId())) {
+      assertThat(feed.readPlanEvent()).isEqualTo(early);
+      assertThat(List.of(feed.readEvent(), feed.readEvent()))
+          .allMatch(event -> event.plan() == null && event.getId().equals(early.getId()));
     }
   }
 

@@ -36,3 +36,9 @@ Costs: no preemption in a flight's last 30 s. An undecided withdrawal that also 
 | `withdrawal_leaves_part_with_constraint.py` | A flight has no parts. `test_withdrawing_closure_keeps_the_freeze_of_a_plan_that_also_reserves_airspace` has the one plan |
 | Isolation, a shard outage, four kinds of wrong clocks, lagging positions | `WithdrawalScheduleTest`: 120 deadlines in each |
 | Load and random faults | `withdraw_at_deadline` in `lab/promise-check` |
+
+Without the rule, all seven simulated cases fail. A rule that compares only the service time with the deadline passed them too, because a latest read ends near the clock.
+So the tests do not show that `through` is needed while clocks step; that is argued, and `TakeOffTest.clearsNothingUntilPositionsCoverTheDeadline` only shows that it is asked.
+
+In the first recorded run, a withdrawal just after its deadline got 503, with a message that blamed the majority. The status is right, since an earlier attempt may be undecided.
+The message now says that, and the checker accepts this 503 from 1 s before the deadline, as it does the 400.

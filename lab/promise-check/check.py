@@ -263,8 +263,9 @@ class Checker:
                 denial = event["answer"].get("denial")
                 is_right = denial in expected and event["answer"]["cleared"] == (denial is None)
                 self.expect("a clearance matches its applied set", is_right, expected, event)
-                if event["answer"]["cleared"] and (replacement_id := self.history.replacement_ids.get(event["id"])):
-                    is_spared = event["id"] not in self.history.plans[replacement_id].spared_ids
+                if event["answer"]["cleared"]:
+                    replacement_id = self.history.replacement_ids.get(event["id"])
+                    is_spared = not replacement_id or event["id"] not in self.history.plans[replacement_id].spared_ids
                     self.expect("no cleared flight is withdrawn with unless_started", is_spared, replacement_id, event)
 
     def compute_denial(self, plan_id, includes, time):
@@ -378,6 +379,12 @@ class Checker:
             if layers.intersection(self.history.plans[plan_id].layers.get(resource, ()))
         }
 
+    def is_late_withdrawal(self, plan, time):
+        return plan.get("unless_started", False) and any(
+            self.history.plans[target_id].clearance_seconds < self.get_wall_seconds(time)
+            for target_id in plan["replaces"]
+        )
+
     def check_windows(self):
         """A 400 needs a window that is too old or a flight that has ended, and such a flight is never saved."""
         for event in self.list_answered("submit", "occupancy", "dry_run", statuses=(400,)):
@@ -385,10 +392,7 @@ class Checker:
             windows = [body] if event["kind"] == "occupancy" else body.get("reservations", [])
             is_too_old = any(self.convert_time(window["start"]) < event["time"] - 3599 for window in windows)
             is_ended = windows and all(self.convert_time(window["end"]) < event["time"] + 1 for window in windows)
-            is_too_old |= body.get("unless_started", False) and any(
-                self.history.plans[target_id].clearance_seconds < self.get_wall_seconds(event["time"] + 1)
-                for target_id in body["replaces"]
-            )
+            is_too_old |= self.is_late_withdrawal(body, event["time"] + 1)
             self.expect("only an expired window gets 400", is_too_old or (is_ended and "operator" in body), event)
         for reference, attempts in self.attempts.items():
             first_sent, windows = min(a["sent"] for a in attempts), attempts[0]["plan"].get("reservations", [])
@@ -455,6 +459,9 @@ class Checker:
                         continue
                     if event["plan"]["reference"].endswith(PENDING_TARGET_SUFFIX):
                         # Its target may be unknown, or in flight only on the other side.
+                        continue
+                    if event["status"] == 503 and self.is_late_withdrawal(event["plan"], event["time"] + 1):
+                        # It gets 400 only once no earlier attempt can be decided.
                         continue
                     is_judged = start + FAILOVER_SECONDS < event["sent"] < end - FAILOVER_SECONDS
                     if is_judged and event["node"] in interval.get("available", []) and event["status"] != 400:

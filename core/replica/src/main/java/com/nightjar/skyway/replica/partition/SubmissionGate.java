@@ -89,8 +89,13 @@ final class SubmissionGate {
           ErrorCode.OVERLOADED,
           "too many plans wait to be applied behind an undecided one; the plan is not saved");
     }
-    if (isExpired || !health.isHealthy()) {
+    if (!health.isHealthy()) {
       throw createUnavailableError();
+    }
+    if (isExpired) {
+      throw new RequestException(
+          ErrorCode.UNAVAILABLE,
+          "the plan's filing deadline has passed, but an earlier attempt may still be decided; this attempt is not saved");
     }
     requireSpace(
         submit, registry.getMemoryLevels(), "memory for live plans", Counter.MEMORY_REFUSALS);

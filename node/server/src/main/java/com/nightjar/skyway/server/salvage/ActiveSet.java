@@ -1,5 +1,7 @@
 package com.nightjar.skyway.server.salvage;
 
+import java.util.Objects;
+import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.engine.Attempt;
 import com.nightjar.skyway.engine.DryRun;
 import com.nightjar.skyway.engine.Engine;
@@ -31,22 +33,25 @@ final class ActiveSet implements EngineListener, PlanHistory {
 
   private final Airspace airspace;
   private final List<DecidedPlan> changes;
-  private final long startPosition;
+  
   private final Engine engine;
 
-  /** Element i has the position {@code startPosition + i + 1}. */
-  private final List<DecidedPlan> decidedPlans = new ArrayList<>();
+  private long position;
+  private @Nullable Verdict lastVerdict;
 
   ActiveSet(Airspace airspace, List<DecidedPlan> changes, long startPosition) {
     this.airspace = airspace;
     this.changes = changes;
-    this.startPosition = startPosition;
+    position = startPosition;
     engine =
         Engines.createEngine(
             new EngineConfig(airspace, ShardMap.createHashed(1, airspace), 0, /* streamCount= */ 1),
             this,
             this);
-    engine.skipThrough(startPosition);
+    // An attempt that never commits keeps the engine from evicting the old slots of long plans. An
+    // overload there could make the verdict of an amendment depend on the time of that eviction.
+    engine.addAttempt(
+        Positions.ORIGIN + 1, PlanCodec.encodePlan(Salvage.createCancellation(PlanId.REDACTED), airspace), UNKNOWN_ZONES, /* isShared= */ false);
   }
 
   /** Adds {@code plan} if the result is admitted. No id may be passed twice. */
@@ -55,13 +60,13 @@ final class ActiveSet implements EngineListener, PlanHistory {
     if (effects == null) {
       return Verdict.ADMITTED;
     }
-    int index = decidedPlans.size();
-    long position = startPosition + index + 1;
+    position++;
+    lastVerdict = null;
     engine.commitAttempt(
         engine.addAttempt(position, effects, UNKNOWN_ZONES, /* isShared= */ false));
     engine.advanceWatermark(0, position);
     engine.evaluateAttempts();
-    return decidedPlans.get(index).verdict();
+    return Objects.requireNonNull(lastVerdict);
   }
 
   /** Returns what {@link #addPlan} would, and changes nothing. */
@@ -70,7 +75,7 @@ final class ActiveSet implements EngineListener, PlanHistory {
     if (effects == null) {
       return Verdict.ADMITTED;
     }
-    DryRun check = engine.startDryRun(effects, engine.getAppliedPosition());
+    DryRun check = engine.startDryRun(effects, position);
     Verdict verdict = null;
     while (verdict == null) {
       verdict = check.runSlice();
@@ -85,26 +90,28 @@ final class ActiveSet implements EngineListener, PlanHistory {
   public void onInadmissible(Attempt attempt) {}
 
   @Override
-  public void onDecided(Attempt attempt, DecidedPlan plan) {}
+  public void onDecided(Attempt attempt, DecidedPlan plan) {
+ lastVerdict = plan.verdict();
+ }
 
-  @Override
-  public void onDropped(Attempt attempt) {}
+ @Override
+ public void onDropped(Attempt attempt) {}
 
   @Override
   public void onApplied(DecidedPlan plan) {
-    decidedPlans.add(plan);
+    
   }
 
-  /** The engine asks only for duplicates and targets, of which there are none. */
+  /** No plan is ever applied. */
   @Override
   public @Nullable DecidedPlan findPlanById(PlanId id) {
     return null;
   }
 
   @Override
-  public DecidedPlan findPlanAtPosition(long position) {
-    return decidedPlans.get(Math.toIntExact(position - startPosition - 1));
-  }
+  public @Nullable DecidedPlan findPlanAtPosition(long planPosition) {
+ return null;
+ }
 
   @Override
   public @Nullable Replacement findReplacement(PlanId target) {

@@ -154,15 +154,7 @@ final class OverloadRepair {
         new PlanReducer(airspace, activeSet, this::findFlightWindow).reducePlan(remainder);
     return reduced.findEnclosingWindow() != null
         ? reduced
-        : new Plan(
-            Salvage.OPERATOR,
-            Salvage.REFERENCE,
-            1,
-            Noise.UNSTATED,
-            false,
-            List.of(),
-            List.of(),
-            targets);
+        : Salvage.createCancellation(candidate.plan().getId());
   }
 
   private @Nullable Window findFlightWindow(PlanId id) {

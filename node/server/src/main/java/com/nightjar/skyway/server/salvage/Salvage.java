@@ -1,5 +1,7 @@
 package com.nightjar.skyway.server.salvage;
 
+import com.nightjar.skyway.model.Noise;
+import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.ConflictAnswer;
 import com.nightjar.skyway.api.Layout;
@@ -31,8 +33,8 @@ import java.util.stream.IntStream;
 
 /** Turns what survives of a cluster into a backup and a report. Equal inputs give equal outputs. */
 public final class Salvage {
-  static final String OPERATOR = "authority";
-  static final String REFERENCE = "salvage";
+  private static final String OPERATOR = "authority";
+  private static final String REFERENCE = "salvage";
 
   private final SalvageRequest request;
   private final Survivors survivors;
@@ -95,6 +97,10 @@ public final class Salvage {
     try (Survivors survivors = new Survivors(request, progress)) {
       return new Salvage(request, survivors, progress).writeOutputs(backupFile);
     }
+  }
+
+  static Plan createCancellation(PlanId target) {
+    return new Plan(OPERATOR, REFERENCE, 1, Noise.UNSTATED, /* isEmergency= */ false, List.of(), List.of(), List.of(target));
   }
 
   private SalvageReport writeOutputs(Path backupFile) throws IOException {

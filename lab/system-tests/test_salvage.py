@@ -1,0 +1,82 @@
+"""The documented salvage of real nodes, compared with what their clients saw."""
+
+import itertools
+import json
+import random
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from cluster_harness import CURRENT_LAUNCHER, Cluster, create_flight, get_launcher, get_slot_start
+
+STALE_SURVIVOR = "region0-1"
+LOST_NODES = ["region1-1", "region2-1", "region2-0"]
+
+
+def submit_until_failure(cluster, cells, verdicts):
+    """Files flights that conflict and cross shards, and cancels some."""
+    generator, start = random.Random(1), get_slot_start(3600)
+    for index in itertools.count():
+        plan = create_flight(f"plan-{index}", start + 60 * generator.randrange(3), units=4)
+        plan["reservations"][0]["cells"] = generator.sample(cells, generator.choice([1, 2]))
+        if index % 3 == 2 and (admitted := [verdict for verdict in verdicts if verdict["status"] == "admitted"]):
+            plan = {"operator": "acme", "reference": f"cancel-{index}", "replaces": [generator.choice(admitted)["id"]]}
+        status, answer = cluster.send_request("/v1/plans", plan, node="region1-0")
+        if status == 200:
+            verdicts.append(answer)
+        elif not cluster.processes:
+            return
+
+
+def salvage_cluster(cluster, name):
+    cluster.run_command(*list_salvage_arguments(cluster, name))
+    return json.loads((cluster.directory / f"{name}.report.json").read_text())
+
+
+def list_salvage_arguments(cluster, name):
+    return ["salvage", f"--data-root={cluster.data_root}", f"--lost={','.join(LOST_NODES)}", f"--output={name}"]
+
+
+@pytest.mark.parametrize("release", [None, "0.3.0"])
+def test_salvage_keeps_or_reports_each_verdict_if_a_survivor_missed_a_layout_change(release):
+    with Cluster(
+        shard_count=2, heap_mib=640, launcher=get_launcher(release) if release else CURRENT_LAUNCHER
+    ) as cluster:
+        verdicts = []
+        cells = [cell for shard_cells in cluster.group_cells_by_shard() for cell in shard_cells[:3]]
+        with ThreadPoolExecutor() as executor:
+            load = executor.submit(submit_until_failure, cluster, cells, verdicts)
+            try:
+                time.sleep(3)
+                cluster.kill_nodes(STALE_SURVIVOR)
+                cluster.run_command("layout", "change", "--partitions=2")
+                time.sleep(3)
+            finally:
+                cluster.kill_nodes()
+        load.result()
+        for name in LOST_NODES:
+            cluster.erase_disk(name)
+
+        cluster.launcher = CURRENT_LAUNCHER
+        killed = cluster.start_command(*list_salvage_arguments(cluster, "salvaged"))
+        killed.wait_for_output("reading the logs")
+        killed.send_signal(signal.SIGKILL)
+        killed.wait()
+        report = salvage_cluster(cluster, "salvaged")
+        assert salvage_cluster(cluster, "repeated") == report
+        cluster.run_command("restore", "--backup=salvaged", *cluster.list_successor_options("restored"))
+        cluster.use_successor("restored")
+        cluster.start_nodes()
+
+        listing = cluster.require_answer("/v1/plans?limit=10000&consistency=latest")["plans"]
+        plans_by_id = {plan["id"]: plan for plan in listing}
+        kept = [verdict for verdict in verdicts if verdict["id"] in plans_by_id]
+        assert any(verdict["position"] > report["cut"] for verdict in kept)
+        assert all(verdict in kept or verdict["position"] > report["cut"] for verdict in verdicts)
+        for verdict, field in itertools.product(kept, ("status", "position", "conflict")):
+            assert plans_by_id[verdict["id"]].get(field) == verdict.get(field)
+        for verdict in kept[-30:]:
+            cluster.require_answer(f"/v1/plans/{verdict['id']}/explanation")
+        assert "live after a salvage" in cluster.run_command("verify").stdout

@@ -1,7 +1,5 @@
 package com.nightjar.skyway.server.salvage;
 
-import java.util.Objects;
-import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.engine.Attempt;
 import com.nightjar.skyway.engine.DryRun;
 import com.nightjar.skyway.engine.Engine;
@@ -16,12 +14,13 @@ import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanHistory;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Replacement;
 import com.nightjar.skyway.model.SerialRule;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Verdict;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +32,7 @@ final class ActiveSet implements EngineListener, PlanHistory {
 
   private final Airspace airspace;
   private final List<DecidedPlan> changes;
-  
+
   private final Engine engine;
 
   private long position;
@@ -51,7 +50,10 @@ final class ActiveSet implements EngineListener, PlanHistory {
     // An attempt that never commits keeps the engine from evicting the old slots of long plans. An
     // overload there could make the verdict of an amendment depend on the time of that eviction.
     engine.addAttempt(
-        Positions.ORIGIN + 1, PlanCodec.encodePlan(Salvage.createCancellation(PlanId.REDACTED), airspace), UNKNOWN_ZONES, /* isShared= */ false);
+        Positions.ORIGIN + 1,
+        PlanCodec.encodePlan(Salvage.createCancellation(PlanId.REDACTED), airspace),
+        UNKNOWN_ZONES,
+        /* isShared= */ false);
   }
 
   /** Adds {@code plan} if the result is admitted. No id may be passed twice. */
@@ -91,16 +93,14 @@ final class ActiveSet implements EngineListener, PlanHistory {
 
   @Override
   public void onDecided(Attempt attempt, DecidedPlan plan) {
- lastVerdict = plan.verdict();
- }
-
- @Override
- public void onDropped(Attempt attempt) {}
+    lastVerdict = plan.verdict();
+  }
 
   @Override
-  public void onApplied(DecidedPlan plan) {
-    
-  }
+  public void onDropped(Attempt attempt) {}
+
+  @Override
+  public void onApplied(DecidedPlan plan) {}
 
   /** No plan is ever applied. */
   @Override
@@ -110,8 +110,8 @@ final class ActiveSet implements EngineListener, PlanHistory {
 
   @Override
   public @Nullable DecidedPlan findPlanAtPosition(long planPosition) {
- return null;
- }
+    return null;
+  }
 
   @Override
   public @Nullable Replacement findReplacement(PlanId target) {

@@ -1,7 +1,5 @@
 package com.nightjar.skyway.server.salvage;
 
-import com.nightjar.skyway.model.Noise;
-import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.ConflictAnswer;
 import com.nightjar.skyway.api.Layout;
@@ -11,8 +9,10 @@ import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.DamagedZones;
 import com.nightjar.skyway.model.EncodedPlan;
+import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
+import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Replacement;
 import com.nightjar.skyway.model.StateSummary;
@@ -100,7 +100,15 @@ public final class Salvage {
   }
 
   static Plan createCancellation(PlanId target) {
-    return new Plan(OPERATOR, REFERENCE, 1, Noise.UNSTATED, /* isEmergency= */ false, List.of(), List.of(), List.of(target));
+    return new Plan(
+        OPERATOR,
+        REFERENCE,
+        1,
+        Noise.UNSTATED,
+        /* isEmergency= */ false,
+        List.of(),
+        List.of(),
+        List.of(target));
   }
 
   private SalvageReport writeOutputs(Path backupFile) throws IOException {

@@ -37,6 +37,7 @@
     <grpc.version>1.85.1</grpc.version>
     <protobuf.version>4.36.2</protobuf.version>
     <ratis.version>3.1.2</ratis.version>
+    <test.jvm.options/>
     <errorprone.options>-XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/generated-(test-)?sources/.*</errorprone.options>
   </properties>
 
@@ -327,7 +328,7 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
-            <argLine>@${maven.multiModuleProjectDirectory}/bin/jvm/common.options -Xmx6g -Dskyway.home=${maven.multiModuleProjectDirectory}</argLine>
+            <argLine>@${maven.multiModuleProjectDirectory}/bin/jvm/common.options -XX:ErgoHeapSizeLimit=6g ${test.jvm.options} -Dskyway.home=${maven.multiModuleProjectDirectory}</argLine>
             <environmentVariables>
               <SKYWAY_WARM_UP_SECONDS>0</SKYWAY_WARM_UP_SECONDS>
               <!-- A session is keyed by address, so an earlier run's would reach a new cluster on its port. -->
@@ -472,6 +473,8 @@
             <configuration>
               <skip>false</skip>
               <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+              <runOrder>balanced</runOrder>
+              <runOrderStatisticsFileChecksum>order</runOrderStatisticsFileChecksum>
             </configuration>
           </plugin>
         </plugins>

@@ -16,6 +16,8 @@
   <properties>
     <!-- This module is on the build's longest path, so its test classes run in parallel. -->
     <forkCount>0.2C</forkCount>
+    <!-- The tests' nodes inherit this. They run too briefly to repay the optimizing compiler. -->
+    <test.jvm.options>-XX:TieredStopAtLevel=1</test.jvm.options>
   </properties>
   <description>The skyway command.</description>
 

@@ -17,6 +17,8 @@
   <properties>
     <!-- This module's tests take minutes, so its test classes run in parallel. -->
     <forkCount>0.1C</forkCount>
+    <!-- The tests' nodes inherit this. They run too briefly to repay the optimizing compiler. -->
+    <test.jvm.options>-XX:TieredStopAtLevel=1</test.jvm.options>
   </properties>
 
   <dependencies>

@@ -14,6 +14,11 @@
   <artifactId>skyway-simulator</artifactId>
   <description>Seeded fault simulation of the replica classes.</description>
 
+  <properties>
+    <!-- This module's tests take minutes, so its test classes run in parallel. -->
+    <forkCount>0.1C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>com.nightjar.skyway</groupId>

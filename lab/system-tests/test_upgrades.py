@@ -4,8 +4,6 @@ import json
 import random
 import time
 
-import pytest
-
 from cluster_harness import (
     CELL,
     CURRENT_LAUNCHER,

@@ -55,7 +55,7 @@ def list_submissions():
         ("no cells", create_flight({"cells": []}), 400, "cells"),
         ("malformed cell", create_flight({"cells": ["xyz"]}), 400, "xyz"),
         ("cell of resolution 10", create_flight({"cells": ["8a26cb912847fff"]}), 400, "resolution"),
-        ("H3 parent", create_flight({"cells": ["8826cb9129fffff"], "layers": [3]}), 200, "admitted"),
+        ("H3 parent", create_flight({"cells": ["8826cb9129fffff"], **create_window(24 * 86400)}), 200, "admitted"),
         ("H3 base cell", create_flight({"cells": ["8027fffffffffff"]}), 413, "10000 distinct cells"),
         ("empty window", create_flight(create_window(duration=0)), 400, "end"),
         ("time without zone", create_flight({"start": format_time(NOW)[:-1]}), 400, "start"),

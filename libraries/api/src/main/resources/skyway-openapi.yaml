@@ -670,7 +670,7 @@ components:
     Time: {type: string, format: date-time}
     Ids: {type: array, items: {type: string}}
     Cells:
-      description: H3 cells of the airspace's resolution, in hexadecimal.
+      description: H3 cells of the airspace's resolution, in hexadecimal. In plans and areas, a coarser cell stands for all its children; answers use that above 10,000 cells.
       type: array
       items: {type: string, pattern: "^[0-9a-fA-F]{15,16}$"}
     Layers: {type: array, minItems: 1, items: {type: integer, minimum: 0}}

@@ -12,7 +12,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 
-/** Plans of nearly 10,000 triples or constrained cells, the most with any number of index entries. */
+/**
+ * Plans of nearly 10,000 triples or constrained cells, the most with any number of index entries.
+ */
 final class LargePlans {
   /** How a plan's triples lie in space and time. */
   enum Shape {

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.api;
 
+import com.nightjar.skyway.model.TokenIssuers;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.nightjar.skyway.model.CellSet;
@@ -119,7 +120,10 @@ public final class JsonRecords {
     if (type.equals(UUID.class)) {
       return input.readUuid();
     }
-    if (type.equals(Topology.class)) {
+    if (type.equals(TokenIssuers.Issuer.class)) {
+ return readSparseRecord(input, TokenIssuers.Issuer.class);
+}
+if (type.equals(Topology.class)) {
       return TopologyJson.readTopology(input);
     }
     if (type.equals(ShardMap.class)) {

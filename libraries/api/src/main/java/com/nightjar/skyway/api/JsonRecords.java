@@ -1,10 +1,10 @@
 package com.nightjar.skyway.api;
 
-import com.nightjar.skyway.model.TokenIssuers;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.ShardMap;
+import com.nightjar.skyway.model.TokenIssuers;
 import com.nightjar.skyway.model.Topology;
 import java.io.IOException;
 import java.lang.annotation.ElementType;
@@ -121,9 +121,9 @@ public final class JsonRecords {
       return input.readUuid();
     }
     if (type.equals(TokenIssuers.Issuer.class)) {
- return readSparseRecord(input, TokenIssuers.Issuer.class);
-}
-if (type.equals(Topology.class)) {
+      return readSparseRecord(input, TokenIssuers.Issuer.class);
+    }
+    if (type.equals(Topology.class)) {
       return TopologyJson.readTopology(input);
     }
     if (type.equals(ShardMap.class)) {

@@ -54,6 +54,15 @@ A salvage stops if a lost block held a change of the configuration and a later c
 The simulator's disks are written out as real data directories, and the real command's code salvages them. `SalvageResult` checks every result without the engine: each stored plan and each verdict that a client saw is kept unchanged, or reported;
 the serial rule holds through the cut; the active plans fit together; and each missing plan lies in damaged zones. `RandomSalvageTest` loses random disks under load, faults and layout changes, and adds old copies.
 
+| run | result |
+|---|---|
+| 212 seeds of random losses | 1,938 verdicts from logs and 1,476 plans in doubt; no check failed |
+| The same with a planted fault: a missing part is void; every part is committed and every zone known; one log is a quorum | 6 of 25, 2 of 26 and 1 of 34 seeds failed |
+| 167 seeds in which one of two shards loses 20 s | Only one withdrawal, so this says little about the repair. The next run replaced it. |
+| 1,000 histories of 300 plans that were all admitted | 201,560 withdrawals, 35,811 of them with a remainder. At first 5 of the first 300 failed: the repair's engine had evicted the old slots of long flights. It now evicts nothing. |
+| Three regions with two shards and TLS, killed under 600 mixed operations/s, 9 s after one node; six sets of surviving disks | None of the clients' 10,144 verdicts changed. With two or three disks of each shard, all were kept. With one current disk of each, 40 were in doubt and none was lost. |
+| A disk that a forced recovery of 0.3.0 had given up, beside a current one | It was merged, and changed the result: the current store had no checkpoint beyond the fork, so the digests agreed. States of an earlier epoch are now skipped. |
+
 The forced recovery's scripts are in commit 9e396532, under `lab/known-bugs`.
 
 | script | test |
@@ -65,5 +74,16 @@ The forced recovery's scripts are in commit 9e396532, under `lab/known-bugs`.
 | `empty_node_copies_superseded_disk` | `SalvageTest.oldNodeExitsPermanentlyOnceItHearsSuccessor`, `SalvageInputTest.refusesForkedDisk` |
 | `forced_shard_never_serves_after_archive` | `SalvageLayoutTest.requiresArchiveThatSurvivorPredates` |
 | `survivor_resumes_earlier_layout`, `survivor_of_earlier_generation_waits`, `survivor_of_one_shard_waits`, `rollback_omits_second_survivor`, `removed_survivor_deletes_last_copy` | `SalvageLayoutTest.keepsPlansOfSurvivorsThatMissedChanges`; on nodes, `test_salvage.py` |
-| `rollback_drops_successor_log`, `survivor_resumes_earlier_layout --case=missed-deletion` | `SalvageLayoutTest.keepsPlansOfSurvivorThatStoppedInHandover` |
+| `rollback_drops_successor_log`, `survivor_resumes_earlier_layout --case=missed-deletion` | `SalvageLayoutTest.keepsPlansOfSurvivorThatStoppedInHandover`. It stops the survivor 0.75 s after the last plan instead of 0.15 s, because one log proves its last commits only later. The script also passed if the cluster waited. |
 | `rollback_ignores_later_layout` | `SalvageLayoutTest.mergesSurvivorsOfDifferentGenerations` |
+
+## Cost
+
+One store of synthetic flights with 21 cells, 2 million a day and booked up to a day ahead, on three cores of a shared machine with a load average near 100, and a heap of 2 GiB. The files were in the page cache.
+
+| plans | store | three runs | CPU time |
+|---|---|---|---|
+| 10,000 | 2.5 MB | 3.3, 3.4 and 3.6 s | 3.9 to 4.5 s |
+| 5 million, about 1.1 million of them live | 1.1 GB | 29, 30 and 41 s | 29 to 35 s |
+
+The large one also fits a heap of 1,200 MiB. In an earlier run of 22 s, the repair took 10 s and the passes over the store 11 s. The restore of that store took 42 CPU seconds, so it is the longer step.

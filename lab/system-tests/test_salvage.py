@@ -80,3 +80,30 @@ def test_salvage_keeps_or_reports_each_verdict_if_a_survivor_missed_a_layout_cha
         for verdict in kept[-30:]:
             cluster.require_answer(f"/v1/plans/{verdict['id']}/explanation")
         assert "live after a salvage" in cluster.run_command("verify").stdout
+
+
+def test_salvage_ignores_a_disk_that_a_forced_recovery_of_0_3_0_gave_up():
+    with Cluster(launcher=get_launcher("0.3.0")) as cluster:
+        survivor, erased, superseded = cluster.names
+        start = get_slot_start(3600)
+        cluster.submit_plan(create_flight("first", start + 60))
+        cluster.terminate_nodes(survivor)
+        cluster.submit_plan(create_flight("lost", start, units=4), node=superseded)
+        cluster.terminate_nodes()
+        cluster.erase_disk(erased)
+        old_disk = cluster.get_data_directory(superseded).rename(cluster.directory / "old-disk")
+        cluster.launch_nodes(survivor, options=["--force-recovery"])
+        cluster.wait_until_live(survivor)
+        cluster.start_nodes(erased, superseded)
+        cluster.submit_plan(create_flight("rival", start, units=4))
+        time.sleep(1)
+        cluster.kill_nodes()
+
+        cluster.launcher = CURRENT_LAUNCHER
+        arguments = ["salvage", f"--data={cluster.get_data_directory(survivor)}", f"--lost={erased},{superseded}"]
+        cluster.run_command(*arguments, "--output=without")
+        assert (
+            "predates a forced recovery"
+            in cluster.run_command(*arguments, f"--data={old_disk}", "--output=with").stdout
+        )
+        assert (cluster.directory / "with").read_bytes() == (cluster.directory / "without").read_bytes()

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.cli.maintenance;
 
+import com.nightjar.skyway.api.PlanWriter;
 import static com.nightjar.skyway.cli.maintenance.TestCluster.runCommand;
 import static com.nightjar.skyway.cli.maintenance.TestCluster.writeTopology;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -75,8 +76,7 @@ final class SalvageTest {
     try (TestCluster successor = new TestCluster(restoreCluster(), "");
         SkywayClient client =
             SkywayClient.connect(
-                successor.clientConfig.withTimeouts(Duration.ofSeconds(2), Duration.ofSeconds(2)));
-        SkywayClient resender = SkywayClient.connect(successor.clientConfig.withResending(true))) {
+                successor.clientConfig.withTimeouts(Duration.ofSeconds(2), Duration.ofSeconds(2)))) {
       checkKeptPlans(successor.client, crossing, kept, healthy);
       assertThat(successor.client.confirmClearance(healthy.id()).cleared()).isTrue();
       Plan rival = createFlight("rival", 1, damagedCell);
@@ -87,9 +87,11 @@ final class SalvageTest {
             .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE)
             .hasMessageContaining("damaged zone");
       }
-      assertThat(resender.submitPlan(lost).status()).isEqualTo(PlanStatus.ADMITTED);
+      
 
       String clusterOption = "--cluster=" + successor.cluster.getPath();
+      Path lostFile = Files.write(directory.resolve("lost.json"), PlanWriter.DEFAULT.formatPlan(lost));
+      runCommand(0, "submit", lostFile, clusterOption, "--no-session", "--resent");
       runCommand(0, "backup", clusterOption, "--output=" + directory.resolve("later-backup"));
       assertThat(runCommand(0, "config", "show", clusterOption, "--no-session"))
           .contains("damaged zones: 1 former partition");

@@ -48,6 +48,10 @@ public final class StoppedLog {
     replay.replayRecord(sequence, record);
   }
 
+  public boolean isEmpty() {
+    return streams.stream().allMatch(stream -> stream.log.getLastIndex() == 0);
+  }
+
   /** Follows the last readable record. */
   public void finishReplay() {
     replay.finishReplay();

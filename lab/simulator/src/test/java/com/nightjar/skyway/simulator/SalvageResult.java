@@ -1,5 +1,11 @@
 package com.nightjar.skyway.simulator;
 
+import com.nightjar.skyway.checker.ClusterRecord;
+import java.time.Duration;
+import com.nightjar.skyway.checker.Findings;
+import com.nightjar.skyway.checker.HistoryVerifier;
+import com.nightjar.skyway.model.PositionInterval;
+import java.util.function.Predicate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.model.Configuration;
@@ -73,6 +79,13 @@ final class SalvageResult {
 
   boolean isDamaged(long cell) {
     return getConfiguration().getDamagedZones().containsZone(Zones.getCellZone(cell));
+  }
+
+  /** Returns what {@code verify} finds in the listing of the plans that match {@code filter}. */
+  Findings verifyListing(Predicate<DecidedPlan> filter) {
+    PositionInterval salvaged = new PositionInterval(Positions.parsePosition("cut", report.cut()), backup.getThrough());
+    ClusterRecord record = new ClusterRecord(plansById.values().stream().filter(filter).toList(), Map.of(), List.of(salvaged));
+    return HistoryVerifier.verifyHistory(backup.getAirspace(), List.of(), record, Duration.ZERO);
   }
 
   void requireKept(List<DecidedPlan> storedPlans) {

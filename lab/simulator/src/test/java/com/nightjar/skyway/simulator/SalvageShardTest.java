@@ -1,5 +1,6 @@
 package com.nightjar.skyway.simulator;
 
+import com.nightjar.skyway.checker.Violation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.model.AirspaceConfig;
@@ -127,6 +128,7 @@ final class SalvageShardTest extends SalvageFixture {
     assertThat(result.report.withdrawals()).isEmpty();
     assertThat(result.isDamaged(script.getCell(0))).isFalse();
     assertThat(result.getConfiguration().getVersion()).isEqualTo(2);
+    assertThat(result.verifyListing(_ -> true).getViolations()).isEmpty();
     disaster.restoreCluster(result);
   }
 
@@ -153,6 +155,9 @@ final class SalvageShardTest extends SalvageFixture {
     assertThat(result.listWithdrawnIds()).containsExactly((isFirstWithdrawn ? first : second).id());
     assertThat(result.report.withdrawals().getFirst().remainder()).isNull();
     assertThat(result.isActive(isFirstWithdrawn ? second : first)).isTrue();
+    assertThat(result.verifyListing(_ -> true).getViolations()).isEmpty();
+    PlanId cancellationId = result.report.withdrawals().getFirst().replacedBy();
+    assertThat(result.verifyListing(plan -> !plan.getId().equals(cancellationId)).getViolations()).containsExactly(Violation.WRONG_VERDICT);
     disaster.restoreCluster(result);
   }
 

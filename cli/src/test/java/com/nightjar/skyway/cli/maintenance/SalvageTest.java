@@ -1,6 +1,5 @@
 package com.nightjar.skyway.cli.maintenance;
 
-import com.nightjar.skyway.api.PlanWriter;
 import static com.nightjar.skyway.cli.maintenance.TestCluster.runCommand;
 import static com.nightjar.skyway.cli.maintenance.TestCluster.writeTopology;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.nightjar.skyway.api.FeedEvent;
 import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.PlanStatus;
+import com.nightjar.skyway.api.PlanWriter;
 import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.cli.dev.LocalCluster;
 import com.nightjar.skyway.client.Feed;
@@ -76,7 +76,8 @@ final class SalvageTest {
     try (TestCluster successor = new TestCluster(restoreCluster(), "");
         SkywayClient client =
             SkywayClient.connect(
-                successor.clientConfig.withTimeouts(Duration.ofSeconds(2), Duration.ofSeconds(2)))) {
+                successor.clientConfig.withTimeouts(
+                    Duration.ofSeconds(2), Duration.ofSeconds(2)))) {
       checkKeptPlans(successor.client, crossing, kept, healthy);
       assertThat(successor.client.confirmClearance(healthy.id()).cleared()).isTrue();
       Plan rival = createFlight("rival", 1, damagedCell);
@@ -87,10 +88,10 @@ final class SalvageTest {
             .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE)
             .hasMessageContaining("damaged zone");
       }
-      
 
       String clusterOption = "--cluster=" + successor.cluster.getPath();
-      Path lostFile = Files.write(directory.resolve("lost.json"), PlanWriter.DEFAULT.formatPlan(lost));
+      Path lostFile =
+          Files.write(directory.resolve("lost.json"), PlanWriter.DEFAULT.formatPlan(lost));
       runCommand(0, "submit", lostFile, clusterOption, "--no-session", "--resent");
       runCommand(0, "backup", clusterOption, "--output=" + directory.resolve("later-backup"));
       assertThat(runCommand(0, "config", "show", clusterOption, "--no-session"))

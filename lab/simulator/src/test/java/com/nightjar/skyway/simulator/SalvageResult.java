@@ -1,19 +1,17 @@
 package com.nightjar.skyway.simulator;
 
-import com.nightjar.skyway.checker.ClusterRecord;
-import java.time.Duration;
-import com.nightjar.skyway.checker.Findings;
-import com.nightjar.skyway.checker.HistoryVerifier;
-import com.nightjar.skyway.model.PositionInterval;
-import java.util.function.Predicate;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nightjar.skyway.checker.ClusterRecord;
+import com.nightjar.skyway.checker.Findings;
+import com.nightjar.skyway.checker.HistoryVerifier;
 import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.PositionInterval;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.SerialRule;
 import com.nightjar.skyway.model.Status;
@@ -25,11 +23,13 @@ import com.nightjar.skyway.replica.Submission;
 import com.nightjar.skyway.server.maintenance.BackupFile;
 import com.nightjar.skyway.server.salvage.SalvageReport;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -83,8 +83,11 @@ final class SalvageResult {
 
   /** Returns what {@code verify} finds in the listing of the plans that match {@code filter}. */
   Findings verifyListing(Predicate<DecidedPlan> filter) {
-    PositionInterval salvaged = new PositionInterval(Positions.parsePosition("cut", report.cut()), backup.getThrough());
-    ClusterRecord record = new ClusterRecord(plansById.values().stream().filter(filter).toList(), Map.of(), List.of(salvaged));
+    PositionInterval salvaged =
+        new PositionInterval(Positions.parsePosition("cut", report.cut()), backup.getThrough());
+    ClusterRecord record =
+        new ClusterRecord(
+            plansById.values().stream().filter(filter).toList(), Map.of(), List.of(salvaged));
     return HistoryVerifier.verifyHistory(backup.getAirspace(), List.of(), record, Duration.ZERO);
   }
 

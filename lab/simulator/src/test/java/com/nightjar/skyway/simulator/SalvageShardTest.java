@@ -1,8 +1,8 @@
 package com.nightjar.skyway.simulator;
 
-import com.nightjar.skyway.checker.Violation;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nightjar.skyway.checker.Violation;
 import com.nightjar.skyway.model.AirspaceConfig;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Cells;
@@ -157,7 +157,8 @@ final class SalvageShardTest extends SalvageFixture {
     assertThat(result.isActive(isFirstWithdrawn ? second : first)).isTrue();
     assertThat(result.verifyListing(_ -> true).getViolations()).isEmpty();
     PlanId cancellationId = result.report.withdrawals().getFirst().replacedBy();
-    assertThat(result.verifyListing(plan -> !plan.getId().equals(cancellationId)).getViolations()).containsExactly(Violation.WRONG_VERDICT);
+    assertThat(result.verifyListing(plan -> !plan.getId().equals(cancellationId)).getViolations())
+        .containsExactly(Violation.WRONG_VERDICT);
     disaster.restoreCluster(result);
   }
 

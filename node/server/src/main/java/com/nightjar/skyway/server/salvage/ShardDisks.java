@@ -1,27 +1,32 @@
 package com.nightjar.skyway.server.salvage;
 
-import java.util.ArrayList;
-import com.nightjar.skyway.server.cluster.ClusterDirectory;
-import java.util.function.Consumer;
-import com.nightjar.skyway.storage.CorruptDataException;
-import java.io.IOException;
 import com.nightjar.skyway.api.Layout;
-import java.util.List;
-import com.nightjar.skyway.replication.LogLearner;
-import java.util.Map;
-import com.nightjar.skyway.storage.NodeIdentity;
-import java.util.Objects;
-import java.nio.file.Path;
-import com.nightjar.skyway.storage.StoppedDirectory;
-import com.nightjar.skyway.replication.StoppedLog;
-import com.nightjar.skyway.storage.StoreReader;
 import com.nightjar.skyway.model.Topology;
+import com.nightjar.skyway.replication.LogLearner;
+import com.nightjar.skyway.replication.StoppedLog;
+import com.nightjar.skyway.server.cluster.ClusterDirectory;
+import com.nightjar.skyway.storage.CorruptDataException;
+import com.nightjar.skyway.storage.NodeIdentity;
+import com.nightjar.skyway.storage.StoppedDirectory;
+import com.nightjar.skyway.storage.StoreReader;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /** Collects the surviving logs and stores of one shard group. */
 final class ShardDisks {
   /** {@code isVoter} says that the log holds every vote of its node. */
-  private record State(Path path, String nodeName, StoppedLog log, boolean isVoter, Map<Integer, StoreReader> storesByPartition) {}
+  private record State(
+      Path path,
+      String nodeName,
+      StoppedLog log,
+      boolean isVoter,
+      Map<Integer, StoreReader> storesByPartition) {}
 
   private final Layout layout;
   private final int shard;
@@ -35,7 +40,8 @@ final class ShardDisks {
   }
 
   /** Adds every state of {@code directory}. Only a node's latest disk holds all its votes. */
-  void addDirectory(StoppedDirectory directory, Topology.Node node, boolean isLatestDisk) throws IOException {
+  void addDirectory(StoppedDirectory directory, Topology.Node node, boolean isLatestDisk)
+      throws IOException {
     NodeIdentity owner = ClusterDirectory.createIdentity(layout, node);
     for (Path path : directory.listStates()) {
       StoppedLog log = new StoppedLog(layout.topology().regions().size());
@@ -47,7 +53,13 @@ final class ShardDisks {
         hasAllVotes = false;
       }
       log.finishReplay();
-      states.add(new State(path, node.name(), log, hasAllVotes && log.isWitness(), directory.openStores(path, owner, onDamage)));
+      states.add(
+          new State(
+              path,
+              node.name(),
+              log,
+              hasAllVotes && log.isWitness(),
+              directory.openStores(path, owner, onDamage)));
     }
     removeSupersededStates();
   }
@@ -55,7 +67,11 @@ final class ShardDisks {
   List<StoreSource> listSources() throws IOException {
     List<StoreSource> sources = new ArrayList<>();
     for (int partition : layout.shardMap().listShardPartitions(shard)) {
-      List<StoreReader> replicas = states.stream().map(state -> state.storesByPartition().get(partition)).filter(Objects::nonNull).toList();
+      List<StoreReader> replicas =
+          states.stream()
+              .map(state -> state.storesByPartition().get(partition))
+              .filter(Objects::nonNull)
+              .toList();
       sources.addAll(StoreSource.selectSources(layout.shardMap(), partition, replicas, onDamage));
     }
     return sources;
@@ -67,11 +83,16 @@ final class ShardDisks {
 
   ShardLog combineLogs() {
     Map<String, StoppedLog> votersByNode = new TreeMap<>();
-    states.stream().filter(State::isVoter).forEach(state -> votersByNode.putIfAbsent(state.nodeName(), state.log()));
+    states.stream()
+        .filter(State::isVoter)
+        .forEach(state -> votersByNode.putIfAbsent(state.nodeName(), state.log()));
     return new ShardLog(
         layout,
         shard,
-        new LogLearner(layout.topology().regions().size(), states.stream().map(State::log).toList(), List.copyOf(votersByNode.values())),
+        new LogLearner(
+            layout.topology().regions().size(),
+            states.stream().map(State::log).toList(),
+            List.copyOf(votersByNode.values())),
         states.stream()
             .flatMap(state -> state.storesByPartition().values().stream())
             .flatMap(store -> store.listDeferredAttempts().stream())

@@ -98,3 +98,4 @@ The two `recovery-model-*.patch` files are separate changes to the C++ model of 
 | | [total-order-baseline](total-order-baseline.md) | What is a fair single-log comparison? |
 | | [secure-cluster-checks](secure-cluster-checks.md) | What did long fuzzing and a first use of the commands find? |
 | | [promise-check](promise-check.md) | Does an independent black-box check find a broken promise? |
+| | [ci-time](ci-time.md) | Where does the CI spend its time, and what shortened it? |

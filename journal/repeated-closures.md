@@ -35,7 +35,8 @@ A window inside another is no repetition, so reopening today's closure does not 
 **A wrong guess.** We expected `as_of` alone to order a request and a reopening. `closesSameWindowAgainAfterEachReopening` failed: a closure just after its client's own cancellation counted as
 delayed, and left the area open. A node's reported time is up to 100 ms old. A request now also follows every plan of its session.
 
-Cost: a round trip to a majority before the freeze is filed.
+Cost: two reads before the freeze is filed, and two after. Over HTTP, the median of 30 was 249 ms for a closure and 260 ms for an extension, against 50 ms for a plain freeze.
+`close-area --withdraw` took 2.1, 2.6 and 7.9 s for 14, 16,859 and 352,281 cells. These are single runs of three regions and two shards on three cores of a heavily loaded machine.
 
 ## Tests
 

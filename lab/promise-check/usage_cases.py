@@ -64,22 +64,22 @@ class UsageCases(Cases):
             emergency = create_flight(reservation, operator="medic", emergency=True, noise_db=90)
             await self.expect_verdict("an emergency", "admitted", emergency)
 
-    async def check_split_flight(self):
+    async def check_large_flight(self):
         route = self.directory / "route.geojson"
         route.write_text(json.dumps({"type": "LineString", "coordinates": [[-99, 31], [-99, 31.585]]}))
         options = ["--start=+10m", "--end=+190m", "--altitude-m=45"]
         submit = ["submit", self.directory / "imported.jsonl"]
         await self.import_file(route, "acme", *options, "--reference=free")
-        await self.expect_command("a split flight", 0, "admitted", submit)
+        await self.expect_command("a large flight", 0, "admitted", submit)
         await self.expect_command("its cancellation by reference", 0, "", ["cancel", "--reference=free"])
-        parts = await self.import_file(route, "acme", *options, "--reference=blocked")
-        area = get_area({"reservations": parts[1]["reservations"][-1:]})
-        await self.expect_verdict("a freeze of its second part", "admitted", create_constraints("freeze", **area))
+        (flight,) = await self.import_file(route, "acme", *options, "--reference=blocked")
+        area = get_area({"reservations": flight["reservations"][-1:]})
+        await self.expect_verdict("a freeze of its last leg", "admitted", create_constraints("freeze", **area))
         await self.expect_command("the blocked flight", 3, "excluded", submit)
         for reference in ("free", "blocked"):
             path = f"/v1/plans?operator=acme&reference={reference}&consistency=latest"
-            flags = [p.get("active") for p in (await self.expect_answer("its parts", 200, reference, path))["plans"]]
-            self.report_result("no part is active", not any(flags), flags)
+            flags = [p.get("active") for p in (await self.expect_answer("its plans", 200, reference, path))["plans"]]
+            self.report_result("no plan is active", not any(flags), flags)
 
     async def check_route_privacy(self):
         plan = create_full_flight()

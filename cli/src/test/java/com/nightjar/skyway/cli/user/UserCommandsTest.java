@@ -261,7 +261,7 @@ class UserCommandsTest {
 
     JsonNode report =
         cluster.runAs("authority", closure.toArray(String[]::new)).parseLines().getFirst();
-    assertThat(report.path("freezes")).hasSize(2);
+    assertThat(report.path("freezes")).hasSize(1);
     String firstFreeze = report.at("/freezes/0").asText();
     assertThat(report.findValuesAsText("state")).containsExactly("active", "emergency");
     assertThat(

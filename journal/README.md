@@ -30,6 +30,7 @@ The two `recovery-model-*.patch` files are separate changes to the C++ model of 
 | | [engine-hot-path](engine-hot-path.md) | What did fewer objects, lazy releases, slices and parallel loading gain? |
 | | [index-boxes](index-boxes.md) | What did boxes, packed counters and fewer long-lived objects gain? |
 | | [single-attempt-queue](single-attempt-queue.md) | How does a large plan stay cheap, and a cancelled one free its memory? |
+| | [large-plans](large-plans.md) | How does one plan hold a 200 km route or a closure of 48,000 km²? |
 | | [deferred-attempts](deferred-attempts.md) | How are plans applied above an undecided one? |
 | | [corridor-solver](corridor-solver.md) | Which solver decides corridor formulas? |
 | | [dense-conflicts](dense-conflicts.md) | What do dense conflicts cost every replica? |

@@ -78,6 +78,7 @@ class EveryCommandTest {
       attestAfterCrash(cluster);
       rotateTokenKeys();
     }
+    salvageCluster();
     runCommand(0, "help", "Usage");
     runCommand(0, "certificates", "freeze");
 
@@ -250,6 +251,7 @@ class EveryCommandTest {
   }
 
   private void actAsAuthority() throws IOException {
+    runOnCluster(0, "merge-parts", "");
     importFlight("third", "+30m");
     runOnCluster(0, "submit $/third.json --max-delay-s=600", "admitted");
     runOnCluster(
@@ -284,6 +286,7 @@ class EveryCommandTest {
   private void changeConfiguration() throws IOException {
     runOnCluster(0, "config airspace --capacity=12 " + CENTER, APPLIED);
     runOnCluster(0, "operator resume suspended-operator", APPLIED);
+    runOnCluster(0, "config release-zones", "unchanged");
     runOnCluster(0, "operator suspend bolt", APPLIED);
     runOnCluster(0, "operator revoke-tokens bolt", APPLIED);
     runOnCluster(0, "operator quota bolt --request-rate=7", APPLIED);
@@ -309,6 +312,15 @@ class EveryCommandTest {
         "restore --backup=$/archive --backup=$/final.backup --backup=$/next.backup --cluster=$/final/cluster"
             + formatOutputs("whole"),
         finalDigest);
+  }
+
+  private void salvageCluster() {
+    runCommand(
+        0,
+        "salvage --cluster=$/final/cluster --data=$/final/data/r0-0 --lost=r1-0,r2-0 --backup=$/archive --backup=$/final.backup --output=$/salvaged.backup",
+        "may be lost",
+        "withdrawn: 0");
+    runCommand(0, "restore --backup=$/salvaged.backup --cluster=$/final/cluster" + formatOutputs("salvaged"), "Created");
   }
 
   private void rotateTokenKeys() {

@@ -320,7 +320,10 @@ class EveryCommandTest {
         "salvage --cluster=$/final/cluster --data=$/final/data/r0-0 --lost=r1-0,r2-0 --backup=$/archive --backup=$/final.backup --output=$/salvaged.backup",
         "may be lost",
         "withdrawn: 0");
-    runCommand(0, "restore --backup=$/salvaged.backup --cluster=$/final/cluster" + formatOutputs("salvaged"), "Created");
+    runCommand(
+        0,
+        "restore --backup=$/salvaged.backup --cluster=$/final/cluster" + formatOutputs("salvaged"),
+        "Created");
   }
 
   private void rotateTokenKeys() {

@@ -18,6 +18,19 @@ No autopilot was run. `UnstatedSettingsTest` has the cases.
 
 The price of the airframe rule was measured earlier: a public copter mission grew from 169 to 1,585 triples. One option gives the old size back, and nothing gives back a missed fixed wing.
 
+## What an independent test found
+
+A tester (a model) got exit code 0 and too small a closure in three further ways. Each has cases in `UnstatedSettingsTest` that failed before.
+
+| input | cause | change |
+|---|---|---|
+| One park of 30 km from 900 m above sea level was skipped as above the ceiling. So was a distant summit, if no other zone had such a height | The 2 km were measured between the centres of those zones | They bound the extent of all closures |
+| Seven usual page markers, such as `totalPages`, `nextToken` and `hasNextPage` | A list of 16 whole names | Patterns for continuations, item counts and page counts. A fractional `total` and an empty `next` no longer count |
+| A point with `"500 meters"`, or with its number in a nested object | Five unit names, and one level | Any word is a unit, at any depth |
+
+`--ground-variation-m` was also ignored for a flight, and is now refused. The markers remain a heuristic: a page without any is not detectable, and a complete file
+with an unrelated `next` needs `--ignore-attributes`. Of 34 sample files, none had lost a cell, layer or slot against 0.3.0.
+
 ## The pipeline's exit code
 
 `import | submit` returned 0 although a zone stayed open, because a shell reports the last command.

@@ -80,8 +80,9 @@ final class FreeFormAttributes {
       Pattern.compile(
           "[gou]?id|fid|objectid|no|nr|number|code|index|x|y|z|ele|lat|latitude|lon|lng|longitude|visibility|scale|opacity|zoom|order|tessellate|extrude");
 
+  /** Any word after the number may be its unit. */
   private static final Pattern POSITIVE_DISTANCE =
-      Pattern.compile("(?i)\\s*+[0.,]*+[1-9][\\d.,]*+\\s*+(m|km|nm|ft|mi)?\\s*+");
+      Pattern.compile("(?i)\\s*+[0.,]*+[1-9][\\d.,]*+\\s*+(nautical )?\\p{L}*+\\.?\\s*+");
 
   private static final Pattern WORD_BOUNDARY = Pattern.compile("[^A-Za-z]+|(?<=[a-z])(?=[A-Z])");
   private static final Pattern DIACRITICS = Pattern.compile("\\p{M}");

@@ -193,9 +193,9 @@ final class GeoJsonReader {
                 .toList();
         FreeFormAttributes.checkPointNames(attributes.path(), names, context);
         if (hasClosures) {
-          names.forEach(name ->
-              FreeFormAttributes.checkPointValue(
-                  attributes.path(), name, attributes.getField(name).readName(""), context));
+          for (String name : attributes.listAttributeNames(GEOMETRY_FIELDS)) {
+            checkPointValues(attributes.path(), name, attributes.getField(name));
+          }
         }
       }
     } else {
@@ -220,6 +220,16 @@ final class GeoJsonReader {
               ? List.of(coordinates.readPosition())
               : coordinates.readPositions();
       ClosureGeometry.addMarkers(feature.readName("point"), locations, volumes, context);
+    }
+  }
+
+  /** Checks {@code value} and its members at any depth. */
+  private void checkPointValues(String path, String name, JsonField value) {
+    if (!context.options().ignoredAttributes().contains(name)) {
+      FreeFormAttributes.checkPointValue(path, name, value.readName(""), context);
+      for (String child : value.listFieldNames()) {
+        checkPointValues(path, "%.80s.%s".formatted(name, child), value.getField(child));
+      }
     }
   }
 

@@ -30,30 +30,38 @@ final class LayerConverter {
     config = context.airspace().getConfig();
   }
 
-  /** Takes the ground under the closures of {@code features} as unknown if they are far apart. */
+  /** Takes the ground under the closures of {@code features} as unknown if they exceed one site. */
   void limitGroundToOneSite(List<Feature> features) {
     if (context.options().groundVariationMeters() instanceof Double statedMeters) {
+      if (!features.isEmpty() && features.stream().noneMatch(Feature::isClosure)) {
+        throw RequestException.createInvalid(
+            "--ground-variation-m applies only to closures; add a flight's relief to --vertical-margin-m");
+      }
       groundVariationMeters = statedMeters;
       return;
     }
-    Envelope centers = new Envelope();
+    // The stated elevation may be that of any place in any zone.
+    Envelope extent = new Envelope();
+    double radiusMeters = 0;
+    boolean hasAbsoluteHeight = false;
     for (Feature feature : features) {
       if (feature instanceof Feature.Area area && area.isClosure()) {
-        area.volumes().stream()
-            .filter(volume -> isAbsolute(volume.lower()) || isAbsolute(volume.upper()))
-            .forEach(volume ->
-                centers.expandToInclude(volume.shape().geometry().getEnvelopeInternal().centre()));
+        for (Volume volume : area.volumes()) {
+          extent.expandToInclude(volume.shape().geometry().getEnvelopeInternal());
+          radiusMeters = Math.max(radiusMeters, volume.shape().marginMeters());
+          hasAbsoluteHeight |= isAbsolute(volume.lower()) || isAbsolute(volume.upper());
+        }
       }
     }
-    if (!centers.isNull()
+    if (hasAbsoluteHeight
         && context.options().groundElevationMeters() != null
         && Shape.measureMeters(
-                new LatLng(centers.getMinY(), centers.getMinX()),
-                new LatLng(centers.getMaxY(), centers.getMaxX()))
-            > MAX_SITE_METERS) {
+                new LatLng(extent.getMinY(), extent.getMinX()),
+                new LatLng(extent.getMaxY(), extent.getMaxX()))
+            > MAX_SITE_METERS - 2 * radiusMeters) {
       groundVariationMeters = MAX_TERRAIN_METERS;
       context.addWarning(
-          "the zones are too far apart for one ground elevation, so those with heights above sea level or the ellipsoid close all layers; --ground-variation-m closes less");
+          "the zones extend too far for one ground elevation, so those with heights above sea level or the ellipsoid close all layers; --ground-variation-m closes less");
     }
   }
 

@@ -3,32 +3,21 @@ package com.nightjar.skyway.importer;
 import com.nightjar.skyway.model.RequestException;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
+import java.util.regex.Pattern;
 
 /** Detects a JSON zone file that is one page of a longer download. The other zones stay open. */
 final class PageCheck {
   /** In lower case and without separators, as are the other names. */
-  private static final Set<String> CONTINUATION_NAMES =
-      Set.of(
-          "exceededtransferlimit",
-          "hasmore",
-          "truncated",
-          "next",
-          "nextlink",
-          "odatanextlink",
-          "nextpage",
-          "nextpagetoken",
-          "nextcursor");
+  private static final Pattern CONTINUATION_NAME =
+      Pattern.compile(
+          "exceededtransferlimit|(is)?truncated|hasmore\\w*|continuation(token)?|(odata|has)?next(page|records)?(link|ur[li]|href|token|cursor|offset|marker)?");
 
-  private static final Set<String> TOTAL_NAMES =
-      Set.of(
-          "numbermatched",
-          "numberreturned",
-          "totalfeatures",
-          "total",
-          "totalcount",
-          "totalelements",
-          "totalitems");
+  private static final Pattern ITEM_COUNT_NAME =
+      Pattern.compile(
+          "(number)?matched|number(returned|offeatures)|nhits|(odata|feature|record)?count|recordstotal|total(count|elements|entries|features|hits|items|records|results|rows)?");
+
+  private static final Pattern PAGE_COUNT_NAME =
+      Pattern.compile("(total|num|numberof)pages|lastpage|pagecount");
 
   private static final List<String> ITEM_FIELDS = List.of("geometry", "volumes", "extents");
 
@@ -77,8 +66,13 @@ final class PageCheck {
     if (name.equals("links") && field.node().findValuesAsText("rel").contains("next")) {
       return true;
     }
-    return TOTAL_NAMES.contains(name)
-        ? field.node().asLong() > itemCount
-        : CONTINUATION_NAMES.contains(name) && field.node().asBoolean(true);
+    if (CONTINUATION_NAME.matcher(name).matches()) {
+      return field.node().isContainerNode() ? !field.node().isEmpty() : field.node().asBoolean(true);
+    }
+    double count = field.node().asDouble();
+    return count == Math.rint(count)
+        && (PAGE_COUNT_NAME.matcher(name).matches()
+            ? count > 1
+            : ITEM_COUNT_NAME.matcher(name).matches() && count > itemCount);
   }
 }

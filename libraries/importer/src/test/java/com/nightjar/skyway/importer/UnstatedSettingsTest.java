@@ -117,6 +117,13 @@ class UnstatedSettingsTest {
         "\"totalFeatures\": \"2\"",
         "\"links\": [{\"rel\": \"self\"}, {\"rel\": \"next\", \"href\": \"?offset=1\"}]",
         "\"pagination\": {\"next_page\": 2}",
+        "\"page\": 1, \"totalPages\": 3",
+        "\"meta\": {\"current_page\": 1, \"last_page\": 2}",
+        "\"count\": 2500, \"next\": null, \"previous\": \"?page=2\"",
+        "\"context\": {\"matched\": 50, \"returned\": 1}",
+        "\"nextToken\": \"abc\"",
+        "\"pageInfo\": {\"hasNextPage\": true}",
+        "\"totalResults\": 40",
         "\"@odata.nextLink\": \"?skip=1\""
       })
   void reportsFirstPageOfDownload(String members) throws IOException {
@@ -130,6 +137,8 @@ class UnstatedSettingsTest {
   @ValueSource(
       strings = {
         "\"exceededTransferLimit\": false",
+        "\"count\": 1, \"totalPages\": 1, \"hasNextPage\": false, \"next\": {}",
+        "\"metadata\": {\"area_km2\": {\"total\": 12.5}}",
         "\"numberMatched\": 1, \"totalFeatures\": \"unknown\", \"next\": null",
         "\"links\": [{\"rel\": \"self\"}]"
       })
@@ -155,6 +164,46 @@ class UnstatedSettingsTest {
     assertThat(listClosedCells(fixture.importText(zones)))
         .contains(findCell(47.4, 8.5), findCell(47.4, 8.8))
         .doesNotContain(findCell(47.4, 9.0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 1750})
+  void closesAllLayersOfOneZoneThatExceedsOneSite(int lowerMeters) throws IOException {
+    fixture.groundMeters = 1600.0;
+    String zone = ZONE.formatted("park", lowerMeters, lowerMeters + 620, 8.5);
+    assertThat(listConstraints(fixture.importText(zone.replace(": 400", ": 5000"))))
+        .map(freeze -> ((Constraint.Freeze) freeze).layerMask())
+        .containsExactly(Constraint.Freeze.ALL_LAYERS);
+  }
+
+  @Test
+  void closesDistantZoneThatAloneHasAbsoluteHeights() throws IOException {
+    fixture.groundMeters = 400.0;
+    String zones =
+        "[%s, %s]"
+            .formatted(
+                ZONE.formatted("town", 0, 120, 8.5).replace("AMSL", "AGL"),
+                ZONE.formatted("summit", 2250, 2550, 8.8));
+    assertThat(listClosedCells(fixture.importText(zones))).contains(findCell(47.4, 8.8));
+  }
+
+  @Test
+  void refusesGroundVariationForFlight() {
+    fixture.speed = 20.0;
+    fixture.groundVariationMeters = 40.0;
+    assertThatThrownBy(() -> fixture.importText(WAYPOINT_FILE.formatted("20 0 0 0 0 0 0 0")))
+        .hasMessageContaining("--vertical-margin-m");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\"500 meters\"", "\"500 м\"", "{\"size\": {\"value\": 500}}"})
+  void reportsPointWhoseNumberIsNestedOrHasUnit(String value) throws IOException {
+    String point =
+        """
+        {"type": "Feature", "properties": {"sugar": %s}, "geometry": {"type": "Point", "coordinates": [8.505, 47.405]}}
+        """;
+    fixture.importText(createCollection("\"name\": \"a\"", POLYGON + "," + point.formatted(value)));
+    assertThat(fixture.zoneErrorCount).isEqualTo(1);
   }
 
   @Test

@@ -68,6 +68,7 @@ class ZoneLayoutTest {
   @Test
   void closesTheValidZonesAndNamesEachOther() throws IOException {
     fixture.groundMeters = 80.0;
+    fixture.groundVariationMeters = 0.0;
     List<Plan> plans =
         importFeatures(
             createFeature("'name':'ring'", "[[7,46]]"),

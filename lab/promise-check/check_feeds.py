@@ -18,7 +18,7 @@ class EarlyEvents:
     replaced_ids: set[str] = field(default_factory=set)
     covered_ids: set[str] = field(default_factory=set)
     ids_by_connection: dict[int, set[str]] = field(default_factory=lambda: defaultdict(set))
-    # On these connections, an event named a flight before its verdict, and so may follow that verdict again.
+    # On these connections, an event named a flight before its verdict, and so follows that verdict again.
     premature_connections: set[int] = field(default_factory=set)
 
 
@@ -80,7 +80,8 @@ class SubscriberChecker:
         self.check_covered_ids(event, entry, covered_ids if data else early.covered_ids, is_complete=True)
         is_visible = self.checker.is_visible(self.operator, entry)
         if not data:
-            return not is_visible and early.replaced_ids == replaced_ids
+            must_repeat = bool(replaced_ids) and event["connection"] in early.premature_connections
+            return not is_visible and not must_repeat and early.replaced_ids == replaced_ids
         self.check_plan(event, entry)
         is_new = not list_named_ids(data) <= early.ids_by_connection[event["connection"]]
         return (

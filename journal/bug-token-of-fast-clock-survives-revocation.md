@@ -29,3 +29,7 @@ Without its peers it cannot tell that key from the administrator's, who needs th
 settings that programs post. The cost: a token that is signed offline after a revocation needs `--generation`. `test_tokens.py` failed before.
 
 The two impossible cases above, an outside issuer's unseen token and an isolated empty node, are limits in docs/security.md.
+
+An independent tester (a model) then revoked the tokens of `key-rotation`, a subject that `config history` shows. `config token-keys` got 401 for ever, because it signs its own token with generation 0.
+After the same for `token-clock`, `skyway token` silently issued revoked tokens. A token that a command signs for its own use now passes every generation, and is judged by its `iat` as in 0.3.0.
+`ConfigurationClusterTest` has both cases. The probe of `skyway token` had also gained the scope `configuration`, which gave each node that it asked a year's right to replace the keys. It now has `read`.

@@ -49,9 +49,10 @@ public final class TokenClock {
   /** Returns nothing if no node answers, since tokens are also issued offline. */
   public static Optional<IssueClaims> readIssueClaims(
       Path clusterDirectory, TokenSigner signer, String operator) {
+    // A node receives this long-lived token, so it must not allow any change.
     String token =
         signer.signToken(
-            "token-clock", Set.of(Scope.CONFIGURATION), Instant.now().plus(PROBE_TOKEN_LIFETIME));
+            "token-clock", Set.of(Scope.READ), Instant.now().plus(PROBE_TOKEN_LIFETIME));
     try (SkywayClient client =
         SkywayClient.connect(createConfig(clusterDirectory).withToken(() -> token))) {
       long generation = readGeneration(client, operator);

@@ -251,6 +251,16 @@ class ConfigurationClusterTest {
   }
 
   @Test
+  void issuesValidTokenAfterRevocationOfItsProbeSubject() throws IOException {
+    runSuccessfully("operator", "revoke-tokens", "token-clock");
+
+    CommandResult issue =
+        CommandResult.runCommand("token", "--cluster", cluster.cluster.getPath(), "--operator=token-clock");
+
+    assertThat(cluster.runWithToken(issue.output().strip(), "flights").exitCode()).isZero();
+  }
+
+  @Test
   void enforcesAndLiftsMemoryQuota() throws IOException {
     assertStatus(createFlight("greedy", "first", 33, 1, false), "admitted");
     runSuccessfully("operator", "quota", "greedy", "--memory-bytes=1", "--request-rate=100");
@@ -294,6 +304,7 @@ class ConfigurationClusterTest {
 
   @Test
   void rotatesTokenKeysWithoutFilesOnNodes() throws Exception {
+    runSuccessfully("operator", "revoke-tokens", "key-rotation");
     Path copy = directory.resolve("administrator");
     DurableFiles.copyDirectory(cluster.cluster.getPath(), copy);
     SecurityFiles files = new SecurityFiles(copy);

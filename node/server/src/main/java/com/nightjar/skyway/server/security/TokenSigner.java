@@ -40,8 +40,12 @@ public final class TokenSigner {
     }
   }
 
+  /**
+   * Returns a token for the signer's own process. It passes every generation, so that only a later
+   * revocation ends it.
+   */
   public String signToken(String operator, Set<Scope> scopes, Instant expiry) {
-    return signToken(operator, scopes, Instant.now(), expiry);
+    return signToken(operator, scopes, Instant.now(), expiry, /* generation= */ Long.MAX_VALUE);
   }
 
   public String signToken(String operator, Set<Scope> scopes, Instant issueTime, Instant expiry) {

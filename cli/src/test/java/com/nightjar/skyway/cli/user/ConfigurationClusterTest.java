@@ -255,7 +255,8 @@ class ConfigurationClusterTest {
     runSuccessfully("operator", "revoke-tokens", "token-clock");
 
     CommandResult issue =
-        CommandResult.runCommand("token", "--cluster", cluster.cluster.getPath(), "--operator=token-clock");
+        CommandResult.runCommand(
+            "token", "--cluster", cluster.cluster.getPath(), "--operator=token-clock");
 
     assertThat(cluster.runWithToken(issue.output().strip(), "flights").exitCode()).isZero();
   }

@@ -67,7 +67,9 @@ final class PageCheck {
       return true;
     }
     if (CONTINUATION_NAME.matcher(name).matches()) {
-      return field.node().isContainerNode() ? !field.node().isEmpty() : field.node().asBoolean(true);
+      return field.node().isContainerNode()
+          ? !field.node().isEmpty()
+          : field.node().asBoolean(true);
     }
     double count = field.node().asDouble();
     return count == Math.rint(count)

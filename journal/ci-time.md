@@ -7,7 +7,7 @@ all phases ran in series, it built five times, Maven started a module's tests on
 
 ## Conditions
 
-All figures are single runs on a 32-core machine whose other work kept the load at 35 to 190. So wall times are upper bounds, and CPU time is the better measure.
+All figures are single runs on a 32-core machine whose other work kept the load at 35 to 230. So wall times are upper bounds, and CPU time is the better measure.
 
 ## Cost of the phases
 
@@ -24,6 +24,29 @@ These ran one at a time or a few together on 6 cores, on the code of 0.3.0.
 | 62 system tests, of which 6 ended early | 7 | 472 s | 2,668 s |
 
 The longest class with real timeouts is `LayoutFaultClusterTest`, at 449 s. No number of forks shortens it.
+
+## The new script
+
+One whole run, at commit e5232e33, was confined to 20 cores, of which it got 11 on average. It took 1,094 s and 12,010 s of CPU. The machine's memory use, other work included, peaked at 68 GiB.
+Five tests failed, none by a timeout, and one system test needed a second attempt; it now starts last.
+
+| Phase | Wall | CPU |
+|---|---|---|
+| `bin/test`, 2,478 tests | 1,093 s | 7,420 s |
+| - build | 64 s | 120 s |
+| - `cli`, four forks | 1,028 s | 3,893 s |
+| - `lab/simulator`, at the lowest priority | 1,026 s | 1,145 s |
+| - `lab/commands` | 613 s | 921 s |
+| - `core/replication`, at the lowest priority | 562 s | 329 s |
+| - `core/engine` | 424 s | 321 s |
+| - `node/server` | 193 s | 205 s |
+| 82 system tests, five workers | 1,021 s | 4,123 s |
+| Clone and release archive | 300 s | 324 s |
+| Three upgrades | 282 s | 127 s |
+| `.ci/lint` | 14 s | 10 s |
+| Static checks, run separately because their copy step had failed | 410 s | 661 s |
+
+On 32 idle cores, that CPU time needs at least 6.6 minutes, and the longest class with the build up to 11.
 
 ## Changes
 

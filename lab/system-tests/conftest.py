@@ -20,6 +20,7 @@ def pytest_sessionstart(session: pytest.Session) -> None:
 
 def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
     items.sort(key=lambda item: item.get_closest_marker("slow") is None)
+    items.sort(key=lambda item: item.get_closest_marker("needs_idle_cores") is not None)
     for item in items:
         if bug := item.get_closest_marker("known_bug"):
             reason = f"journal/bug-{bug.args[0]}.md"

@@ -41,7 +41,7 @@ def has_connection(port):
     return bool(subprocess.check_output(["ss", "-Htn", "state", "established", f"sport = :{port}"]).strip())
 
 
-@pytest.mark.slow
+@pytest.mark.needs_idle_cores
 def test_every_bulk_call_of_a_client_that_obeys_flow_control_ends_with_a_status():
     with Cluster(region_count=1, is_secure=True, heap_mib=2458, java_options="") as cluster:
         start, port = get_slot_start(3600), cluster.nodes["region0-0"]["grpc_port"]

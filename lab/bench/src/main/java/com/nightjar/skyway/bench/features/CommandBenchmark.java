@@ -57,12 +57,12 @@ public record CommandBenchmark(
     for (int pointCount : List.of(2, 1000)) {
       measureImport(
           "route, points: " + pointCount,
-          1,
-          fixture.createRoute(pointCount).coordinates().toString());
+          fixture.createRoute(pointCount).coordinates().toString(),
+          "--altitude-m=70",
+          "--speed-mps=15");
     }
     measureImport(
         "zone, radius: 50 km",
-        8,
         """
         {"type": "Feature", "properties": {"type": "PROHIBITED"},
          "geometry": {"type": "Point", "coordinates": [-116.5, 39.5], "extent": {"radius": 50000}}}
@@ -104,17 +104,13 @@ public record CommandBenchmark(
     timer.measureCall("config show", "-", 1, () -> createCall("config", "show"));
   }
 
-  private void measureImport(String input, int planCount, String document)
+  private void measureImport(String input, String document, String... options)
       throws IOException, InterruptedException {
     List<String> arguments =
-        List.of(
-            "import",
-            writeFile(document).toString(),
-            "--operator=a",
-            "--start=+1h",
-            "--altitude-m=70",
-            "--speed-mps=15");
-    timer.measureCall("import", input, planCount, () -> runner -> countLines(runner, arguments));
+        new ArrayList<>(
+            List.of("import", writeFile(document).toString(), "--operator=a", "--start=+1h"));
+    arguments.addAll(List.of(options));
+    timer.measureCall("import", input, 1, () -> runner -> countLines(runner, arguments));
   }
 
   private void measureReads(int size) throws IOException, InterruptedException {

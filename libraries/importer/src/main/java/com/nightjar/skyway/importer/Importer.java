@@ -73,8 +73,7 @@ public final class Importer {
     if (context.options().altitudeMeters() != null
         && !plans.isEmpty()
         && features.stream().allMatch(Feature::isClosure)) {
-      throw RequestException.createInvalid(
-          "--altitude-m is the height of a flight, but the file has only closures; omit it, or pass --polygons reservation");
+      context.addWarning("--altitude-m does not limit closures; pass --polygons reservation to fly in the polygons");
     }
     if (!context.markers().isEmpty()) {
       rejectUncoveredMarkers(features);

@@ -73,7 +73,8 @@ public final class Importer {
     if (context.options().altitudeMeters() != null
         && !plans.isEmpty()
         && features.stream().allMatch(Feature::isClosure)) {
-      context.addWarning("--altitude-m does not limit closures; pass --polygons reservation to fly in the polygons");
+      context.addWarning(
+          "--altitude-m does not limit closures; pass --polygons reservation to fly in the polygons");
     }
     if (!context.markers().isEmpty()) {
       rejectUncoveredMarkers(features);

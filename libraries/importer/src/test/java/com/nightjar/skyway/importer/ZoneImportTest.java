@@ -139,8 +139,9 @@ class ZoneImportTest {
   void closesAllLayersWhateverTheAltitudeOfFlights() throws IOException {
     fixture.altitudeMeters = 15.0;
     List<Plan> plans = fixture.importText(createPolygon("[[7,46],[7.01,46],[7,46.01],[7,46]]"));
-assertThat(((Constraint.Freeze) plans.getFirst().constraints().getFirst()).layerMask()).isEqualTo(Constraint.Freeze.ALL_LAYERS);
-assertThat(fixture.warnings).anyMatch(warning -> warning.contains("does not limit closures"));
+    assertThat(((Constraint.Freeze) plans.getFirst().constraints().getFirst()).layerMask())
+        .isEqualTo(Constraint.Freeze.ALL_LAYERS);
+    assertThat(fixture.warnings).anyMatch(warning -> warning.contains("does not limit closures"));
   }
 
   @Test

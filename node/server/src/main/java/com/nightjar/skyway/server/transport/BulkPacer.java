@@ -30,7 +30,7 @@ final class BulkPacer {
   private static final double MIN_UTILIZATION = 0.7;
 
   private double bytesPerSecond = INITIAL_BYTES_PER_SECOND;
-  private double congestedBytesPerSecond;
+  private double probeEndBytesPerSecond;
   private double increase = MAX_INCREASE;
   private long peakBytesPerSecond;
   private boolean wasSending;
@@ -59,7 +59,7 @@ final class BulkPacer {
     if (!hasQueue && nowMicros >= nextIncreaseMicros) {
       if (peakBytesPerSecond >= MIN_UTILIZATION * bytesPerSecond) {
         increase =
-            bytesPerSecond > PROBE_MARGIN * congestedBytesPerSecond
+            bytesPerSecond > probeEndBytesPerSecond
                 ? Math.min(2 * increase, MAX_INCREASE)
                 : MIN_INCREASE;
         bytesPerSecond *= 1 + increase;
@@ -68,13 +68,10 @@ final class BulkPacer {
       nextIncreaseMicros = nowMicros + sample.roundTripMicros();
     } else if (queueStartMicros <= nowMicros - MIN_QUEUE_DURATION_MICROS
         && nowMicros >= nextDecreaseMicros) {
-      congestedBytesPerSecond =
-          Math.clamp(
-              (double) sample.deliveredBytesPerSecond(),
-              (1 - MAX_DECREASE) * bytesPerSecond,
-              bytesPerSecond);
-      double decrease =
-          Math.clamp((double) queueMicros / sample.roundTripMicros(), MIN_DECREASE, MAX_DECREASE);
+      double decrease = Math.clamp((double) queueMicros / sample.roundTripMicros(), MIN_DECREASE, MAX_DECREASE);
+// BBR's own probe also lowers the delivered rate, so only a long queue makes a low one credible.
+double congestedBytesPerSecond = Math.clamp((double) sample.deliveredBytesPerSecond(), (1 - decrease) * bytesPerSecond, bytesPerSecond);
+probeEndBytesPerSecond = PROBE_MARGIN * bytesPerSecond;
       bytesPerSecond = Math.max((1 - decrease) * congestedBytesPerSecond, MIN_BYTES_PER_SECOND);
       // The queue drains during one round trip, and the next one shows that.
       nextDecreaseMicros = nowMicros + 2 * sample.roundTripMicros();

@@ -13,10 +13,12 @@ import com.nightjar.skyway.replica.message.WorkerMessage;
 final class CpuCost {
   static final long STEP_MICROS = 2;
 
-  /** A step is charged at its start, so without this limit it could outlast a slow phase by minutes. */
-static final long MAX_SCALED_STEP_MICROS = 2_000_000;
+  /**
+   * A step is charged at its start, so without this limit it could outlast a slow phase by minutes.
+   */
+  static final long MAX_SCALED_STEP_MICROS = 2_000_000;
 
-private static final long ENTRY_MICROS = 8;
+  private static final long ENTRY_MICROS = 8;
   private static final long MESSAGE_MICROS = 1;
 
   /** A request for a vote may read the store. */

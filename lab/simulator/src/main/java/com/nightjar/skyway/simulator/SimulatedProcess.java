@@ -123,7 +123,9 @@ final class SimulatedProcess implements SequencerEnvironment {
         });
     worker.decidePlans();
     worker.flushOutput();
-    workerThreads.get(index).stallFor(Math.min(cpuCostFactor * stepCostMicros, CpuCost.MAX_SCALED_STEP_MICROS));
+    workerThreads
+        .get(index)
+        .stallFor(Math.min(cpuCostFactor * stepCostMicros, CpuCost.MAX_SCALED_STEP_MICROS));
     for (int other = 0; other < workers.size(); other++) {
       if (inboxes.get(other).hasDeliverableMessage()
           || (other == index && worker.hasDeferredWork())) {

@@ -68,10 +68,16 @@ final class BulkPacer {
       nextIncreaseMicros = nowMicros + sample.roundTripMicros();
     } else if (queueStartMicros <= nowMicros - MIN_QUEUE_DURATION_MICROS
         && nowMicros >= nextDecreaseMicros) {
-      double decrease = Math.clamp((double) queueMicros / sample.roundTripMicros(), MIN_DECREASE, MAX_DECREASE);
-// BBR's own probe also lowers the delivered rate, so only a long queue makes a low one credible.
-double congestedBytesPerSecond = Math.clamp((double) sample.deliveredBytesPerSecond(), (1 - decrease) * bytesPerSecond, bytesPerSecond);
-probeEndBytesPerSecond = PROBE_MARGIN * bytesPerSecond;
+      double decrease =
+          Math.clamp((double) queueMicros / sample.roundTripMicros(), MIN_DECREASE, MAX_DECREASE);
+      // BBR's own probe also lowers the delivered rate, so only a long queue makes a low one
+      // credible.
+      double congestedBytesPerSecond =
+          Math.clamp(
+              (double) sample.deliveredBytesPerSecond(),
+              (1 - decrease) * bytesPerSecond,
+              bytesPerSecond);
+      probeEndBytesPerSecond = PROBE_MARGIN * bytesPerSecond;
       bytesPerSecond = Math.max((1 - decrease) * congestedBytesPerSecond, MIN_BYTES_PER_SECOND);
       // The queue drains during one round trip, and the next one shows that.
       nextDecreaseMicros = nowMicros + 2 * sample.roundTripMicros();

@@ -28,8 +28,11 @@ A tester (a model) got exit code 0 and too small a closure in three further ways
 | Seven usual page markers, such as `totalPages`, `nextToken` and `hasNextPage` | A list of 16 whole names | Patterns for continuations, item counts and page counts. A fractional `total` and an empty `next` no longer count |
 | A point with `"500 meters"`, or with its number in a nested object | Five unit names, and one level | Any word is a unit, at any depth |
 
-`--ground-variation-m` was also ignored for a flight, and is now refused. The markers remain a heuristic: a page without any is not detectable, and a complete file
-with an unrelated `next` needs `--ignore-attributes`. Of 34 sample files, none had lost a cell, layer or slot against 0.3.0.
+`--ground-variation-m` was also ignored for a flight, and is now refused. So are `--airframe rotorcraft` for a mission with VTOL commands, and `first-waypoint` for one with a `takeOffRefPoint`:
+a script that passes them for every file would hold less than 0.3.0 did. In 600 random MAVLink missions, the default cover contained that of each airframe.
+
+The markers remain a heuristic: a page without any is not detectable, and a complete file
+with an unrelated `next` needs `--ignore-attributes`. Of 34 sample files, none that both releases accept had lost a cell, layer or slot since 0.3.0.
 
 ## The pipeline's exit code
 

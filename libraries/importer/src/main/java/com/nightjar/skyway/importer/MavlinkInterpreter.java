@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
+import com.nightjar.skyway.model.RequestException;
 import org.jspecify.annotations.Nullable;
 
 /** Applies MAVLink mission commands to a path. It refuses every command that it does not list. */
@@ -83,10 +84,15 @@ final class MavlinkInterpreter {
   static Airframe inferAirframe(List<JsonField> items, ImportContext context) {
     ImportOptions options = context.options();
     Airframe statedAirframe = options.mission().airframe();
+    boolean hasWings = items.stream().anyMatch(MavlinkInterpreter::requiresWings);
+    if (hasWings && statedAirframe == Airframe.ROTORCRAFT) {
+      throw RequestException.createInvalid(
+          "--airframe is rotorcraft, but the mission has a VTOL command or a landing pattern; remove the option");
+    }
     if (statedAirframe != null) {
       return statedAirframe;
     }
-    if (items.stream().anyMatch(MavlinkInterpreter::requiresWings)) {
+    if (hasWings) {
       return Airframe.VTOL;
     }
     Double statedSpeed = options.speedMetersPerSecond();

@@ -160,6 +160,11 @@ final class WpmlReader {
   }
 
   private LatLng readHome(TextField point) {
+    if (point.isPresent()
+        && MissionOptions.FIRST_WAYPOINT.equalsIgnoreCase(context.options().mission().takeOffPoint())) {
+      throw RequestException.createInvalid(
+          "--take-off-point is first-waypoint, but the file has a takeOffRefPoint; remove the option, or pass LATITUDE,LONGITUDE");
+    }
     LatLng statedPoint =
         context.options().mission().findTakeOffPoint(waypoints.getFirst().location());
     if (statedPoint != null) {

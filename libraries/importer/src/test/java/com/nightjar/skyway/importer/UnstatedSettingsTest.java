@@ -94,6 +94,23 @@ class UnstatedSettingsTest {
   }
 
   @Test
+  void refusesRotorcraftForMissionOfVtol() {
+    fixture.speed = 20.0;
+    fixture.airframe = Airframe.ROTORCRAFT;
+    assertThatThrownBy(() -> fixture.importText(WAYPOINT_FILE.formatted("85 0 0 0 0 47.4 8.6 0")))
+        .hasMessageContaining("--airframe is rotorcraft");
+  }
+
+  @Test
+  void refusesFirstWaypointForMissionWithItsOwnTakeOffPoint() {
+    fixture.takeOffPoint = "first-waypoint";
+    String mission =
+        RouteFormatTest.WPML.replace(
+            "<w:finishAction>", "<w:takeOffRefPoint>47.38,8.5,400</w:takeOffRefPoint><w:finishAction>");
+    assertThatThrownBy(() -> fixture.importText(mission)).hasMessageContaining("takeOffRefPoint");
+  }
+
+  @Test
   void refusesMissionOptionThatFormatDoesNotRead() {
     fixture.takeOffPoint = "47.38,8.5";
     assertThatThrownBy(() -> fixture.importText(RouteFormatTest.GPX))

@@ -1,11 +1,11 @@
 package com.nightjar.skyway.importer;
 
+import com.nightjar.skyway.model.RequestException;
 import com.uber.h3core.util.LatLng;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
-import com.nightjar.skyway.model.RequestException;
 import org.jspecify.annotations.Nullable;
 
 /** Applies MAVLink mission commands to a path. It refuses every command that it does not list. */

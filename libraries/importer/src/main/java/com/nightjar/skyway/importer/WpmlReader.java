@@ -161,7 +161,8 @@ final class WpmlReader {
 
   private LatLng readHome(TextField point) {
     if (point.isPresent()
-        && MissionOptions.FIRST_WAYPOINT.equalsIgnoreCase(context.options().mission().takeOffPoint())) {
+        && MissionOptions.FIRST_WAYPOINT.equalsIgnoreCase(
+            context.options().mission().takeOffPoint())) {
       throw RequestException.createInvalid(
           "--take-off-point is first-waypoint, but the file has a takeOffRefPoint; remove the option, or pass LATITUDE,LONGITUDE");
     }

@@ -106,7 +106,8 @@ class UnstatedSettingsTest {
     fixture.takeOffPoint = "first-waypoint";
     String mission =
         RouteFormatTest.WPML.replace(
-            "<w:finishAction>", "<w:takeOffRefPoint>47.38,8.5,400</w:takeOffRefPoint><w:finishAction>");
+            "<w:finishAction>",
+            "<w:takeOffRefPoint>47.38,8.5,400</w:takeOffRefPoint><w:finishAction>");
     assertThatThrownBy(() -> fixture.importText(mission)).hasMessageContaining("takeOffRefPoint");
   }
 

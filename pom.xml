@@ -13,6 +13,8 @@
 
   <modules>
     <module>core/model</module>
+    <module>core/solver</module>
+    <module>core/sharding</module>
     <module>core/engine</module>
     <module>core/replication</module>
     <module>core/storage</module>
@@ -88,6 +90,16 @@
       <dependency>
         <groupId>com.nightjar.skyway</groupId>
         <artifactId>skyway-model</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>com.nightjar.skyway</groupId>
+        <artifactId>skyway-solver</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>com.nightjar.skyway</groupId>
+        <artifactId>skyway-sharding</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

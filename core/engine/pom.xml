@@ -22,6 +22,10 @@
   <dependencies>
     <dependency>
       <groupId>com.nightjar.skyway</groupId>
+      <artifactId>skyway-solver</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.nightjar.skyway</groupId>
       <artifactId>skyway-model</artifactId>
     </dependency>
     <dependency>
@@ -38,6 +42,13 @@
     <dependency>
       <groupId>tools.aqua</groupId>
       <artifactId>z3-turnkey</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>com.nightjar.skyway</groupId>
+      <artifactId>skyway-solver</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
       <scope>test</scope>
     </dependency>
   </dependencies>

@@ -12,20 +12,12 @@
   </parent>
 
   <artifactId>skyway-model</artifactId>
-  <description>Plans, airspace, validation, codecs, the serial rule, topology and shard map.</description>
+  <description>Plans, airspace, validation, codecs, topology and shard map.</description>
 
   <dependencies>
     <dependency>
       <groupId>com.uber</groupId>
       <artifactId>h3</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.ow2.sat4j</groupId>
-      <artifactId>org.ow2.sat4j.core</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.ow2.sat4j</groupId>
-      <artifactId>org.ow2.sat4j.pb</artifactId>
     </dependency>
     <dependency>
       <groupId>org.agrona</groupId>

@@ -126,7 +126,6 @@ def test_lagging_node_refuses_the_tokens_of_a_changed_issuer():
     ):
         cluster.run_command("config", "token-issuers", cluster.write_json([entry | {"ca_file": "cluster/ca.crt"}]))
         entry["ca_certificates"] = (cluster.cluster_directory / "ca.crt").read_text()
-        entry["privileged_scopes"] = []
         for operator in ("carrier-0", "carrier-1", "carrier-2"):
             change_issuers(cluster, [entry])
             time.sleep(2)

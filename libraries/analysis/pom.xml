@@ -17,6 +17,10 @@
   <dependencies>
     <dependency>
       <groupId>com.nightjar.skyway</groupId>
+      <artifactId>skyway-solver</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.nightjar.skyway</groupId>
       <artifactId>skyway-model</artifactId>
     </dependency>
     <dependency>
@@ -26,6 +30,13 @@
     <dependency>
       <groupId>com.nightjar.skyway</groupId>
       <artifactId>skyway-model</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>com.nightjar.skyway</groupId>
+      <artifactId>skyway-solver</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>
       <scope>test</scope>

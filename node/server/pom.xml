@@ -22,6 +22,10 @@
   <dependencies>
     <dependency>
       <groupId>com.nightjar.skyway</groupId>
+      <artifactId>skyway-sharding</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.nightjar.skyway</groupId>
       <artifactId>skyway-replica</artifactId>
     </dependency>
     <dependency>

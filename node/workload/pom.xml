@@ -17,7 +17,16 @@
   <dependencies>
     <dependency>
       <groupId>com.nightjar.skyway</groupId>
+      <artifactId>skyway-sharding</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.nightjar.skyway</groupId>
       <artifactId>skyway-api</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.nightjar.skyway</groupId>
+      <artifactId>skyway-solver</artifactId>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

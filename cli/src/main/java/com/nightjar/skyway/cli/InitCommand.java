@@ -3,7 +3,7 @@ package com.nightjar.skyway.cli;
 import com.nightjar.skyway.api.AirspaceJson;
 import com.nightjar.skyway.api.TopologyJson;
 import com.nightjar.skyway.model.Airspace;
-import com.nightjar.skyway.model.ShardBalancer;
+import com.nightjar.skyway.sharding.ShardBalancer;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.server.cluster.ClusterDirectory;

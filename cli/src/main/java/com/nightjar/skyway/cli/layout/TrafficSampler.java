@@ -5,7 +5,7 @@ import com.nightjar.skyway.api.StateAnswer;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Positions;
-import com.nightjar.skyway.model.ShardBalancer;
+import com.nightjar.skyway.sharding.ShardBalancer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;

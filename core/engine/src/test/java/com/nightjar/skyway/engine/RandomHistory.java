@@ -17,7 +17,7 @@ import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RandomPlans;
 import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.RuleVersion;
-import com.nightjar.skyway.model.SerialRule;
+import com.nightjar.skyway.solver.SerialRule;
 import com.nightjar.skyway.model.Verdict;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.model.Zones;

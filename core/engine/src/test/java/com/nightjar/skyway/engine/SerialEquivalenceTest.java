@@ -7,7 +7,7 @@ import com.nightjar.skyway.engine.certificate.ClassCertificates;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.Evidence;
 import com.nightjar.skyway.model.Plan;
-import com.nightjar.skyway.model.SerialRule;
+import com.nightjar.skyway.solver.SerialRule;
 import com.nightjar.skyway.model.Verdict;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -73,7 +73,7 @@ public final class Footprint {
   }
 
   /** Returns what a cap adds to the capacity or noise rule in a cell and slot that it covers. */
-  static CellDemand getCapDemand(Constraint.CellConstraint constraint, Conflict location) {
+  public static CellDemand getCapDemand(Constraint.CellConstraint constraint, Conflict location) {
     return switch (constraint) {
       case Constraint.CapacityCap cap
           when location.rule() == Rule.CAPACITY
@@ -108,13 +108,13 @@ public final class Footprint {
   }
 
   /** Returns what the plan adds to the capacity rule in each triple that it reserves. */
-  CellDemand getUnitDemand() {
+  public CellDemand getUnitDemand() {
     return CellDemand.ofLoad(
         plan.units(), plan.options().ruleVersion().isExemptFromClosures(plan.isEmergency()));
   }
 
   /** Returns what the plan adds to the noise rule in each cell and slot that it reserves. */
-  CellDemand getNoiseDemand() {
+  public CellDemand getNoiseDemand() {
 
     return CellDemand.ofLoad(Noise.getEnergy(plan.getCountedNoiseDb(airspace)), false);
   }

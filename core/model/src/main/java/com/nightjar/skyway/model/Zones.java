@@ -41,7 +41,7 @@ public final class Zones {
   }
 
   /** Returns the H3 cell that is the cell zone {@code zone} of a grid at {@code cellResolution}. */
-  static long getZoneCell(int zone, int cellResolution) {
+  public static long getZoneCell(int zone, int cellResolution) {
     int resolution = getZoneResolution(cellResolution);
     return Cells.createCell(zone >>> Cells.DIGIT_BITS * (ZONE_RESOLUTION - resolution), resolution);
   }
@@ -67,7 +67,7 @@ public final class Zones {
    * Returns the first zone of the ancestor of {@code zone} at {@code resolution}. A network has no
    * ancestor but itself.
    */
-  static int getAncestorZone(int zone, int resolution) {
+  public static int getAncestorZone(int zone, int resolution) {
     return isNetworkZone(zone)
         ? zone
         : zone & -1 << Cells.DIGIT_BITS * (ZONE_RESOLUTION - resolution);

@@ -23,12 +23,12 @@ import java.util.stream.Stream;
  * The serial rule with no index, solver or invariant: it evaluates every rule at every location for
  * a whole set of plans, and tries every assignment of corridors.
  */
-final class ExhaustiveRule {
+public final class ExhaustiveRule {
   private final Airspace airspace;
   private final List<Conflict> locations = new ArrayList<>();
   private final Map<PlanId, Plan> activePlans = new LinkedHashMap<>();
 
-  ExhaustiveRule(Airspace airspace, int cellCount, int slotCount) {
+  public ExhaustiveRule(Airspace airspace, int cellCount, int slotCount) {
     this.airspace = airspace;
     long firstSlot = airspace.getStartSlot(createWindow(0, 1));
     for (long slot = firstSlot; slot < firstSlot + slotCount; slot++) {
@@ -44,7 +44,7 @@ final class ExhaustiveRule {
     locations.sort(Conflict.REPORT_ORDER);
   }
 
-  Verdict applyPlan(PlanId id, Plan plan) {
+  public Verdict applyPlan(PlanId id, Plan plan) {
     for (PlanId target : new TreeSet<>(plan.replaces())) {
       if (!activePlans.containsKey(target)) {
         return Verdict.createExcluded(Conflict.createTargetInactive(target));
@@ -69,7 +69,7 @@ final class ExhaustiveRule {
     return Verdict.ADMITTED;
   }
 
-  Set<OccupancyEntry> readOccupancy() {
+  public Set<OccupancyEntry> readOccupancy() {
     List<Plan> plans = List.copyOf(activePlans.values());
     return locations.stream()
         .filter(location -> location.rule() == Rule.CAPACITY && getUnits(plans, location) > 0)
@@ -177,7 +177,7 @@ final class ExhaustiveRule {
                 .anyMatch(seconds -> isScheduled(schedule, seconds)));
   }
 
-  static boolean isScheduled(WeeklySchedule schedule, long unixSeconds) {
+  public static boolean isScheduled(WeeklySchedule schedule, long unixSeconds) {
     ZonedDateTime time = Instant.ofEpochSecond(unixSeconds).atZone(ZoneId.of(schedule.timeZone()));
     int second = time.toLocalTime().toSecondOfDay();
     return schedule.periods().stream()

@@ -27,21 +27,23 @@ final class ArchitectureTest {
   @ParameterizedTest
   @CsvSource({
     "model,       model",
-    "engine,      engine model",
+    "solver,      solver model",
+    "sharding,    sharding model",
+    "engine,      engine model solver",
     "replication, replication",
     "storage,     storage model",
     "replica,     replica model engine replication storage",
     "api,         api model",
-    "analysis,    analysis model api",
+    "analysis,    analysis model solver api",
     "client,      client model api",
     "importer,    importer model api",
-    "server,      server model engine replication storage replica api analysis importer",
-    "checker,     checker model api analysis workload",
-    "simulator,   simulator checker api model engine replication storage replica analysis",
-    "bench,       bench checker storage model engine api analysis client workload",
-    "workload,    workload model api",
-    "warmup,      warmup workload server model api storage replica",
-    "cli,         cli warmup workload server model engine replication storage replica api analysis client importer",
+    "server,      server model sharding solver engine replication storage replica api analysis importer",
+    "checker,     checker model solver api analysis workload",
+    "simulator,   simulator checker api model solver engine replication storage replica analysis",
+    "bench,       bench checker storage model solver engine api analysis client workload",
+    "workload,    workload model sharding api",
+    "warmup,      warmup workload server model sharding api storage replica",
+    "cli,         cli warmup workload server model sharding engine replication storage replica api analysis client importer",
   })
   void moduleUsesOnlyLowerModules(String module, String allowedModules) {
     noClasses()
@@ -140,7 +142,7 @@ final class ArchitectureTest {
   private static ClassesShould selectDeterministicCore() {
     return noClasses()
         .that()
-        .resideInAnyPackage(getPackages("model engine replication replica"))
+        .resideInAnyPackage(getPackages("model solver engine replication replica"))
         .should();
   }
 

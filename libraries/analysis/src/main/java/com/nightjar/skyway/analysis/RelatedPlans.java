@@ -6,7 +6,7 @@ import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.CorridorClause;
-import com.nightjar.skyway.model.CorridorSolver;
+import com.nightjar.skyway.solver.CorridorSolver;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.Evidence;
 import com.nightjar.skyway.model.Plan;

@@ -12,7 +12,7 @@ import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Reservation;
-import com.nightjar.skyway.model.TestHistory;
+import com.nightjar.skyway.solver.TestHistory;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -10,7 +10,7 @@ import com.nightjar.skyway.model.Footprint;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.RandomPlans;
 import com.nightjar.skyway.model.Reservation;
-import com.nightjar.skyway.model.TestHistory;
+import com.nightjar.skyway.solver.TestHistory;
 import com.nightjar.skyway.model.TestPlans;
 import com.nightjar.skyway.model.Window;
 import java.util.ArrayList;

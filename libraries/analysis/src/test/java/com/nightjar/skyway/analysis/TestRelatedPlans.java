@@ -12,7 +12,7 @@ import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanRecord;
 import com.nightjar.skyway.model.Replacement;
 import com.nightjar.skyway.model.Status;
-import com.nightjar.skyway.model.TestHistory;
+import com.nightjar.skyway.solver.TestHistory;
 import com.nightjar.skyway.model.Window;
 import java.util.Collections;
 import java.util.HashMap;

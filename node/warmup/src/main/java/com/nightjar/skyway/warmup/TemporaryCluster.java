@@ -2,7 +2,7 @@ package com.nightjar.skyway.warmup;
 
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.ReferenceNetwork;
-import com.nightjar.skyway.model.ShardBalancer;
+import com.nightjar.skyway.sharding.ShardBalancer;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.server.cluster.ClusterDirectory;

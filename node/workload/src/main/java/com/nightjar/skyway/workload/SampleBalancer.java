@@ -2,7 +2,7 @@ package com.nightjar.skyway.workload;
 
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.PlanCodec;
-import com.nightjar.skyway.model.ShardBalancer;
+import com.nightjar.skyway.sharding.ShardBalancer;
 import java.io.IOException;
 import java.nio.file.Path;
 

@@ -11,7 +11,7 @@ import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.ReferenceNetwork;
 import com.nightjar.skyway.model.Rule;
-import com.nightjar.skyway.model.SerialRule;
+import com.nightjar.skyway.solver.SerialRule;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Verdict;

@@ -1,7 +1,7 @@
 package com.nightjar.skyway.engine.corridor;
 
 import com.nightjar.skyway.model.CorridorClause;
-import com.nightjar.skyway.model.CorridorSolver;
+import com.nightjar.skyway.solver.CorridorSolver;
 import com.nightjar.skyway.model.RuleVersion;
 import java.util.Arrays;
 import java.util.BitSet;

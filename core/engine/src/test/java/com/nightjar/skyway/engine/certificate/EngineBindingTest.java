@@ -13,7 +13,7 @@ import com.nightjar.skyway.model.Footprint;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Status;
-import com.nightjar.skyway.model.TestHistory;
+import com.nightjar.skyway.solver.TestHistory;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;

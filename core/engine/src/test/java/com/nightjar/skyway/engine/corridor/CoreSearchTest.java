@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.model.CorridorClause;
 import com.nightjar.skyway.model.CorridorDemand;
-import com.nightjar.skyway.model.CorridorSolver;
+import com.nightjar.skyway.solver.CorridorSolver;
 import com.nightjar.skyway.model.PlanId;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -3,7 +3,7 @@ package com.nightjar.skyway.analysis.order;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.CorridorClause;
 import com.nightjar.skyway.model.CorridorDemand;
-import com.nightjar.skyway.model.CorridorSolver;
+import com.nightjar.skyway.solver.CorridorSolver;
 import com.nightjar.skyway.model.Footprint;
 import com.nightjar.skyway.model.Status;
 import java.util.ArrayList;

@@ -5,7 +5,7 @@ import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.CorridorClause;
 import com.nightjar.skyway.model.CorridorDemand;
-import com.nightjar.skyway.model.CorridorSolver;
+import com.nightjar.skyway.solver.CorridorSolver;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Footprint;

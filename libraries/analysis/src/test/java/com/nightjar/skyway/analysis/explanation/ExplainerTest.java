@@ -21,7 +21,7 @@ import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanState;
 import com.nightjar.skyway.model.RandomPlans;
 import com.nightjar.skyway.model.Status;
-import com.nightjar.skyway.model.TestHistory;
+import com.nightjar.skyway.solver.TestHistory;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;

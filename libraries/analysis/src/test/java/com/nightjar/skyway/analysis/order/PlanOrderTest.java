@@ -13,7 +13,7 @@ import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.RandomPlans;
 import com.nightjar.skyway.model.Status;
-import com.nightjar.skyway.model.TestHistory;
+import com.nightjar.skyway.solver.TestHistory;
 import com.nightjar.skyway.model.TestPlans;
 import com.nightjar.skyway.model.Verdict;
 import java.util.ArrayList;

@@ -16,7 +16,7 @@ import com.nightjar.skyway.model.PlanHistory;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Replacement;
-import com.nightjar.skyway.model.SerialRule;
+import com.nightjar.skyway.solver.SerialRule;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Verdict;
 import java.util.List;

@@ -17,7 +17,7 @@ import com.nightjar.skyway.model.PlanState;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Replacement;
 import com.nightjar.skyway.model.RequestException;
-import com.nightjar.skyway.model.SerialRule;
+import com.nightjar.skyway.solver.SerialRule;
 import com.nightjar.skyway.model.StateSummary;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.replica.Acknowledgement;

@@ -1,5 +1,8 @@
-package com.nightjar.skyway.model;
+package com.nightjar.skyway.solver;
 
+import com.nightjar.skyway.model.Footprint;
+import com.nightjar.skyway.model.CellDemand;
+import com.nightjar.skyway.model.PlanId;
 import java.util.Comparator;
 
 /** What {@link SerialRule} keeps of an admitted plan. {@code index} rises with the position. */

@@ -1,5 +1,7 @@
-package com.nightjar.skyway.model;
+package com.nightjar.skyway.solver;
 
+import com.nightjar.skyway.model.CorridorClause;
+import com.nightjar.skyway.model.CorridorDemand;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;

@@ -1,6 +1,9 @@
-package com.nightjar.skyway.model;
+package com.nightjar.skyway.solver;
 
-import com.nightjar.skyway.model.CorridorSolver.Result;
+import com.nightjar.skyway.model.CorridorClause;
+import com.nightjar.skyway.model.RuleVersion;
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.solver.CorridorSolver.Result;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;

@@ -1,8 +1,10 @@
-package com.nightjar.skyway.model;
+package com.nightjar.skyway.solver;
 
+import com.nightjar.skyway.model.CorridorClause;
+import com.nightjar.skyway.model.CorridorDemand;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.nightjar.skyway.model.CorridorSolver.Result;
+import com.nightjar.skyway.solver.CorridorSolver.Result;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.EnumMap;

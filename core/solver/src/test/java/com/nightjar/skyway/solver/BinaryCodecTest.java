@@ -1,5 +1,15 @@
-package com.nightjar.skyway.model;
+package com.nightjar.skyway.solver;
 
+import com.nightjar.skyway.model.RandomPlans;
+import com.nightjar.skyway.model.BinaryReader;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.StateSummary;
+import com.nightjar.skyway.model.MalformedDataException;
+import com.nightjar.skyway.model.PlanState;
+import com.nightjar.skyway.model.BinaryWriter;
+import com.nightjar.skyway.model.OccupancyEntry;
+import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.PlanCodec;
 import static com.nightjar.skyway.model.TestPlans.AIRSPACE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

@@ -1,4 +1,4 @@
-package com.nightjar.skyway.model;
+package com.nightjar.skyway.sharding;
 
 import java.util.BitSet;
 

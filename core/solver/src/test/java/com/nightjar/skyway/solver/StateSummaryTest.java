@@ -1,5 +1,12 @@
-package com.nightjar.skyway.model;
+package com.nightjar.skyway.solver;
 
+import com.nightjar.skyway.model.RandomPlans;
+import com.nightjar.skyway.model.StateSummary;
+import com.nightjar.skyway.model.Conflict;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Evidence;
+import com.nightjar.skyway.model.Verdict;
+import com.nightjar.skyway.model.DecidedPlan;
 import static com.nightjar.skyway.model.TestPlans.AIRSPACE;
 import static com.nightjar.skyway.model.TestPlans.createCancellation;
 import static com.nightjar.skyway.model.TestPlans.createChoice;

@@ -1,11 +1,11 @@
 package com.nightjar.skyway.sharding;
 
-import com.nightjar.skyway.model.Topology;
-import com.nightjar.skyway.model.ShardMap;
-import com.nightjar.skyway.model.Cells;
-import com.nightjar.skyway.model.Zones;
-import com.nightjar.skyway.model.AirspaceConfig;
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.AirspaceConfig;
+import com.nightjar.skyway.model.Cells;
+import com.nightjar.skyway.model.ShardMap;
+import com.nightjar.skyway.model.Topology;
+import com.nightjar.skyway.model.Zones;
 import com.uber.h3core.LengthUnit;
 import com.uber.h3core.util.LatLng;
 import java.util.ArrayList;

@@ -1,12 +1,12 @@
 package com.nightjar.skyway.sharding;
 
+import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Plan;
-import com.nightjar.skyway.model.Topology;
-import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.ShardMap;
+import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.model.Zones;
-import com.nightjar.skyway.model.Airspace;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -1,10 +1,10 @@
 package com.nightjar.skyway.sharding;
 
-import com.nightjar.skyway.model.Topology;
-import com.nightjar.skyway.model.ShardMap;
-import com.nightjar.skyway.model.Cells;
-import com.nightjar.skyway.model.Zones;
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.Cells;
+import com.nightjar.skyway.model.ShardMap;
+import com.nightjar.skyway.model.Topology;
+import com.nightjar.skyway.model.Zones;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

@@ -1,22 +1,22 @@
 package com.nightjar.skyway.sharding;
 
-import com.nightjar.skyway.model.TestPlans;
-import com.nightjar.skyway.model.Plan;
-import com.nightjar.skyway.model.Noise;
-import com.nightjar.skyway.model.ReferenceNetwork;
-import com.nightjar.skyway.model.CellSet;
-import com.nightjar.skyway.model.Topology;
-import com.nightjar.skyway.model.ShardMap;
-import com.nightjar.skyway.model.Cells;
-import com.nightjar.skyway.model.Zones;
-import com.nightjar.skyway.model.AirspaceConfig;
-import com.nightjar.skyway.model.Airspace;
-import com.nightjar.skyway.model.PlanCodec;
-import com.nightjar.skyway.model.Reservation;
 import static com.nightjar.skyway.model.TestPlans.AIRSPACE;
 import static com.nightjar.skyway.model.TestPlans.CELLS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.AirspaceConfig;
+import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.Cells;
+import com.nightjar.skyway.model.Noise;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanCodec;
+import com.nightjar.skyway.model.ReferenceNetwork;
+import com.nightjar.skyway.model.Reservation;
+import com.nightjar.skyway.model.ShardMap;
+import com.nightjar.skyway.model.TestPlans;
+import com.nightjar.skyway.model.Topology;
+import com.nightjar.skyway.model.Zones;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

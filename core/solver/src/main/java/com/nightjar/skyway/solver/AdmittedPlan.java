@@ -1,7 +1,7 @@
 package com.nightjar.skyway.solver;
 
-import com.nightjar.skyway.model.Footprint;
 import com.nightjar.skyway.model.CellDemand;
+import com.nightjar.skyway.model.Footprint;
 import com.nightjar.skyway.model.PlanId;
 import java.util.Comparator;
 

@@ -1,8 +1,8 @@
 package com.nightjar.skyway.solver;
 
+import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.CorridorClause;
 import com.nightjar.skyway.model.RuleVersion;
-import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.solver.CorridorSolver.Result;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,16 +1,16 @@
 package com.nightjar.skyway.solver;
 
-import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.AirspaceRules;
+import com.nightjar.skyway.model.CellDemand;
 import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.Footprint;
-import com.nightjar.skyway.model.RuleChange;
 import com.nightjar.skyway.model.GuardMeasurement;
-import com.nightjar.skyway.model.Rule;
-import com.nightjar.skyway.model.RuleViolations;
-import com.nightjar.skyway.model.CellDemand;
+import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
-import com.nightjar.skyway.model.AirspaceRules;
+import com.nightjar.skyway.model.Rule;
+import com.nightjar.skyway.model.RuleChange;
+import com.nightjar.skyway.model.RuleViolations;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;

@@ -1,15 +1,15 @@
 package com.nightjar.skyway.solver;
 
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.AirspaceRules;
 import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.model.CorridorClause;
+import com.nightjar.skyway.model.CorridorDemand;
 import com.nightjar.skyway.model.Footprint;
+import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.RuleChange;
 import com.nightjar.skyway.model.RuleViolations;
-import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Verdict;
-import com.nightjar.skyway.model.AirspaceRules;
-import com.nightjar.skyway.model.Airspace;
-import com.nightjar.skyway.model.CorridorDemand;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;

@@ -1,19 +1,19 @@
 package com.nightjar.skyway.solver;
 
-import com.nightjar.skyway.model.RandomPlans;
-import com.nightjar.skyway.model.BinaryReader;
-import com.nightjar.skyway.model.Plan;
-import com.nightjar.skyway.model.StateSummary;
-import com.nightjar.skyway.model.MalformedDataException;
-import com.nightjar.skyway.model.PlanState;
-import com.nightjar.skyway.model.BinaryWriter;
-import com.nightjar.skyway.model.OccupancyEntry;
-import com.nightjar.skyway.model.DecidedPlan;
-import com.nightjar.skyway.model.PlanCodec;
 import static com.nightjar.skyway.model.TestPlans.AIRSPACE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.nightjar.skyway.model.BinaryReader;
+import com.nightjar.skyway.model.BinaryWriter;
+import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.MalformedDataException;
+import com.nightjar.skyway.model.OccupancyEntry;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanCodec;
+import com.nightjar.skyway.model.PlanState;
+import com.nightjar.skyway.model.RandomPlans;
+import com.nightjar.skyway.model.StateSummary;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;

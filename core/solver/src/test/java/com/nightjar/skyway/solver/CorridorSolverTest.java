@@ -1,9 +1,9 @@
 package com.nightjar.skyway.solver;
 
-import com.nightjar.skyway.model.CorridorClause;
-import com.nightjar.skyway.model.CorridorDemand;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nightjar.skyway.model.CorridorClause;
+import com.nightjar.skyway.model.CorridorDemand;
 import com.nightjar.skyway.solver.CorridorSolver.Result;
 import java.util.ArrayList;
 import java.util.BitSet;

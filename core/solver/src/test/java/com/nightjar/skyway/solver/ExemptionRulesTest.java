@@ -1,16 +1,5 @@
 package com.nightjar.skyway.solver;
 
-import com.nightjar.skyway.model.Plan;
-import com.nightjar.skyway.model.FreezeExit;
-import com.nightjar.skyway.model.Noise;
-import com.nightjar.skyway.model.Conflict;
-import com.nightjar.skyway.model.Constraint;
-import com.nightjar.skyway.model.RuleVersion;
-import com.nightjar.skyway.model.Window;
-import com.nightjar.skyway.model.Rule;
-import com.nightjar.skyway.model.PlanId;
-import com.nightjar.skyway.model.Verdict;
-import com.nightjar.skyway.model.Reservation;
 import static com.nightjar.skyway.model.TestPlans.AIRSPACE;
 import static com.nightjar.skyway.model.TestPlans.CELLS;
 import static com.nightjar.skyway.model.TestPlans.createConstraintPlan;
@@ -19,6 +8,17 @@ import static com.nightjar.skyway.model.TestPlans.createWindow;
 import static com.nightjar.skyway.model.TestPlans.getCells;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nightjar.skyway.model.Conflict;
+import com.nightjar.skyway.model.Constraint;
+import com.nightjar.skyway.model.FreezeExit;
+import com.nightjar.skyway.model.Noise;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Reservation;
+import com.nightjar.skyway.model.Rule;
+import com.nightjar.skyway.model.RuleVersion;
+import com.nightjar.skyway.model.Verdict;
+import com.nightjar.skyway.model.Window;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;

@@ -1,19 +1,5 @@
 package com.nightjar.skyway.solver;
 
-import com.nightjar.skyway.model.ExhaustiveRule;
-
-import com.nightjar.skyway.model.RandomPlans;
-import com.nightjar.skyway.model.Status;
-import com.nightjar.skyway.model.Plan;
-import com.nightjar.skyway.model.Conflict;
-import com.nightjar.skyway.model.Constraint;
-import com.nightjar.skyway.model.CellSet;
-import com.nightjar.skyway.model.Rule;
-import com.nightjar.skyway.model.OccupancyEntry;
-import com.nightjar.skyway.model.PlanId;
-import com.nightjar.skyway.model.Verdict;
-import com.nightjar.skyway.model.DecidedPlan;
-import com.nightjar.skyway.model.PlanCodec;
 import static com.nightjar.skyway.model.TestPlans.AIRSPACE;
 import static com.nightjar.skyway.model.TestPlans.CELLS;
 import static com.nightjar.skyway.model.TestPlans.createCancellation;
@@ -25,6 +11,19 @@ import static com.nightjar.skyway.model.TestPlans.getCells;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.Conflict;
+import com.nightjar.skyway.model.Constraint;
+import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.ExhaustiveRule;
+import com.nightjar.skyway.model.OccupancyEntry;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanCodec;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.RandomPlans;
+import com.nightjar.skyway.model.Rule;
+import com.nightjar.skyway.model.Status;
+import com.nightjar.skyway.model.Verdict;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -1,12 +1,5 @@
 package com.nightjar.skyway.solver;
 
-import com.nightjar.skyway.model.RandomPlans;
-import com.nightjar.skyway.model.StateSummary;
-import com.nightjar.skyway.model.Conflict;
-import com.nightjar.skyway.model.PlanId;
-import com.nightjar.skyway.model.Evidence;
-import com.nightjar.skyway.model.Verdict;
-import com.nightjar.skyway.model.DecidedPlan;
 import static com.nightjar.skyway.model.TestPlans.AIRSPACE;
 import static com.nightjar.skyway.model.TestPlans.createCancellation;
 import static com.nightjar.skyway.model.TestPlans.createChoice;
@@ -14,6 +7,13 @@ import static com.nightjar.skyway.model.TestPlans.createConstraintPlan;
 import static com.nightjar.skyway.model.TestPlans.createFlight;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nightjar.skyway.model.Conflict;
+import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.Evidence;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.RandomPlans;
+import com.nightjar.skyway.model.StateSummary;
+import com.nightjar.skyway.model.Verdict;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

@@ -1,12 +1,12 @@
 package com.nightjar.skyway.solver;
 
-import com.nightjar.skyway.model.Plan;
-import com.nightjar.skyway.model.EncodedPlan;
-import com.nightjar.skyway.model.Evidence;
-import com.nightjar.skyway.model.Verdict;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.EncodedPlan;
+import com.nightjar.skyway.model.Evidence;
+import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
+import com.nightjar.skyway.model.Verdict;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -2,8 +2,8 @@ package com.nightjar.skyway.lab;
 
 import com.nightjar.skyway.api.AirspaceJson;
 import com.nightjar.skyway.api.TopologyJson;
-import com.nightjar.skyway.sharding.ShardBalancer;
 import com.nightjar.skyway.model.Topology;
+import com.nightjar.skyway.sharding.ShardBalancer;
 import com.nightjar.skyway.workload.SampleBalancer;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -7,10 +7,10 @@ import com.nightjar.skyway.model.Evidence;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Positions;
-import com.nightjar.skyway.solver.SerialRule;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Verdict;
 import com.nightjar.skyway.model.Window;
+import com.nightjar.skyway.solver.SerialRule;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 

@@ -2,13 +2,13 @@ package com.nightjar.skyway.warmup;
 
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.ReferenceNetwork;
-import com.nightjar.skyway.sharding.ShardBalancer;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
 import com.nightjar.skyway.server.runtime.NodeRuntime;
 import com.nightjar.skyway.server.runtime.NodeSettings;
 import com.nightjar.skyway.server.runtime.RoundTripMatrix;
+import com.nightjar.skyway.sharding.ShardBalancer;
 import com.nightjar.skyway.storage.Directories;
 import java.io.IOException;
 import java.net.InetAddress;

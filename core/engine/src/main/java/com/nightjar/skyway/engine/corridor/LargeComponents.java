@@ -1,8 +1,8 @@
 package com.nightjar.skyway.engine.corridor;
 
 import com.nightjar.skyway.model.CorridorClause;
-import com.nightjar.skyway.solver.CorridorSolver;
 import com.nightjar.skyway.model.RuleVersion;
+import com.nightjar.skyway.solver.CorridorSolver;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;

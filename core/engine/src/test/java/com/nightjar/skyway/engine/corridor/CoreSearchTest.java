@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.model.CorridorClause;
 import com.nightjar.skyway.model.CorridorDemand;
-import com.nightjar.skyway.solver.CorridorSolver;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.solver.CorridorSolver;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;

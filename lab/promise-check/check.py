@@ -12,10 +12,12 @@ from operator import itemgetter
 from pathlib import Path
 
 from airspace import SLOT_SECONDS, list_slots, parse_slot
+from amendments import Version, get_attempt_key, get_entry_key
 from changes import RESTRICTED_OPERATOR
 from check_changes import check_changes
 from check_derived import check_derived, group_requests
 from check_feeds import check_feeds
+from check_flights import check_flights
 from derived_load import PENDING_TARGET_SUFFIX
 from http_client import NO_ANSWER, NOT_CONNECTED
 from serial_rule import REDACTED, Plan, SerialHistory, find_closed_layers
@@ -68,12 +70,13 @@ class Checker:
         self.positions = [entry["position"] for entry in self.saved]
         self.saved_by_id = {entry["id"]: entry for entry in self.witness}
         self.saved_by_position = {entry["position"]: entry for entry in self.saved}
-        self.saved_by_reference = {entry["reference"]: entry for entry in self.saved}
+        self.saved_by_key = {get_entry_key(entry): entry for entry in self.saved}
         self.attempts = defaultdict(list)
         for event in self.events["submit"]:
-            self.attempts[event["plan"]["reference"]].append(event)
+            self.attempts[get_attempt_key(event)].append(event)
         self.derived_requests = group_requests(self.events)
         self.history = SerialHistory()
+        self.versions = {}
         self.upgrade_time = max((event["time"] for event in self.events["upgrade"]), default=0)
 
     def convert_time(self, text):
@@ -96,7 +99,7 @@ class Checker:
         """Returns the requests that may have saved the entry. A review's record replaces the reviewed plan."""
         target_id = next(iter(entry["plan"].get("replaces", [])), None)
         derived = self.derived_requests.get(entry["reference"]) or self.derived_requests.get(target_id, [])
-        return self.attempts.get(entry["reference"], derived)
+        return self.attempts.get(get_entry_key(entry), derived)
 
     def list_answered(self, *kinds, statuses=(200,)):
         return [event for kind in kinds for event in self.events[kind] if event["status"] in statuses]
@@ -150,6 +153,7 @@ class Checker:
             self.check_rejoins()
             check_changes(self)
             check_derived(self)
+            check_flights(self)
         return self
 
     def check_saved_plans(self):
@@ -164,11 +168,11 @@ class Checker:
             self.expect("positions are unique and ordered", lower < higher, lower, higher)
         for entry in self.saved:
             self.expect("only sent plans are saved", self.list_requests(entry), entry)
-            if entry["reference"] in self.attempts:
-                is_only_copy = self.saved_by_reference[entry["reference"]] is entry
+            if get_entry_key(entry) in self.attempts:
+                is_only_copy = self.saved_by_key[get_entry_key(entry)] is entry
                 self.expect("a repeated plan is saved once", is_only_copy, entry)
-        for reference, attempts in self.attempts.items():
-            entry = self.saved_by_reference.get(reference)
+        for key, attempts in self.attempts.items():
+            entry = self.saved_by_key.get(key)
             if not any(attempt["status"] in ACKNOWLEDGED + UNKNOWN for attempt in attempts):
                 self.expect("a refused attempt is never saved", entry is None, entry, attempts)
             for attempt in attempts:
@@ -185,7 +189,8 @@ class Checker:
                 self.expect("changes follow the serial rule", entry["status"] == expected, entry, expected)
                 continue
             attempts = self.list_requests(entry)
-            plan = Plan(attempts[0].get("plan", entry["plan"]), entry["plan"].get("rule_version", 2))
+            self.versions[entry["id"]] = self.create_version(attempts[0], entry)
+            plan = Plan(self.versions[entry["id"]].content, entry["plan"].get("rule_version", 2))
             old_statuses = {attempt["status"] for attempt in attempts if attempt["sent"] < self.upgrade_time}
             versions = [1] if old_statuses & {*ACKNOWLEDGED} else [1, 2] if old_statuses & {*UNKNOWN} else [2]
             self.expect("a plan keeps the rules of its release", plan.rule_version in versions, entry)
@@ -195,6 +200,13 @@ class Checker:
                 is_valid = self.history.is_valid_conflict(plan, entry["conflict"], includes)
                 self.expect("conflict cores are true and minimal", is_valid, entry)
             self.history.append_plan(entry["id"], plan, entry["status"])
+
+    def create_version(self, attempt, entry):
+        """Returns the content that the attempt must save. Only a delayed flight or a review takes it from the entry."""
+        if target := self.versions.get(attempt.get("amended_id")):
+            return target.apply_request(attempt["amended_id"], attempt["body"])
+        content = attempt.get("plan") or entry["plan"]
+        return Version(content, content.get("reservations", []))
 
     def check_real_time_order(self):
         """Scans down the positions, with the earliest report among higher plans for each touched name."""
@@ -323,7 +335,7 @@ class Checker:
                 expected = [entry for entry in self.witness if (event["after"] or "") < entry["position"] <= through]
             self.check_entries(event, expected)
         for event in self.list_answered("reference"):
-            entry = self.saved_by_reference.get(event["reference"])
+            entry = self.saved_by_key.get(event["reference"])
             self.check_entries(event, [entry] if entry and self.create_predicate(event)(entry["id"]) else [])
 
     def check_entries(self, event, expected):
@@ -358,7 +370,7 @@ class Checker:
     def is_concerned(self, event, plan_id):
         plan = self.history.plans[plan_id]
         if event["kind"] in ("plan", "reference", "clearance"):
-            read_id = event.get("id") or self.saved_by_reference.get(event["reference"], {}).get("id")
+            read_id = event.get("id") or self.saved_by_key.get(event["reference"], {}).get("id")
             is_closure = event["kind"] == "clearance" and read_id in self.list_covered_ids(plan, 0)
             return is_closure or read_id in (plan_id, *plan.target_ids)
         if event["kind"] == "occupancy":
@@ -388,17 +400,19 @@ class Checker:
     def check_windows(self):
         """A 400 needs a window that is too old or a flight that has ended, and such a flight is never saved."""
         for event in self.list_answered("submit", "occupancy", "dry_run", statuses=(400,)):
+            if "amended_id" in event:
+                continue  # check_amendments judges these.
             body = event["body"]
             windows = [body] if event["kind"] == "occupancy" else body.get("reservations", [])
             is_too_old = any(self.convert_time(window["start"]) < event["time"] - 3599 for window in windows)
             is_ended = windows and all(self.convert_time(window["end"]) < event["time"] + 1 for window in windows)
             is_too_old |= self.is_late_withdrawal(body, event["time"] + 1)
             self.expect("only an expired window gets 400", is_too_old or (is_ended and "operator" in body), event)
-        for reference, attempts in self.attempts.items():
+        for key, attempts in self.attempts.items():
             first_sent, windows = min(a["sent"] for a in attempts), attempts[0]["plan"].get("reservations", [])
             is_ended = windows and all(list_slots(window)[-1] < self.get_slot(first_sent - 1) for window in windows)
             if is_ended and first_sent > self.upgrade_time and "replaces" not in attempts[0]["plan"]:
-                self.expect("an ended flight is never saved", reference not in self.saved_by_reference, attempts)
+                self.expect("an ended flight is never saved", key not in self.saved_by_key, attempts)
 
     def check_statuses(self):
         acknowledgement_times = self.find_earliest_acknowledgements(itemgetter("time"))
@@ -408,7 +422,7 @@ class Checker:
                 continue
             is_expired = status == 400 and event["kind"] in ("submit", "occupancy", "dry_run")
             is_unknown_plan = status == 404 and event["kind"] == "plan" and not event["session"]
-            if (status, event["kind"]) == (404, "submit") and event["plan"]["reference"].endswith(
+            if (status, event["kind"]) == (404, "submit") and get_attempt_key(event).endswith(
                 PENDING_TARGET_SUFFIX
             ):
                 times = [acknowledgement_times.get(i, event["time"]) for i in event["plan"].get("replaces", [])]
@@ -427,7 +441,7 @@ class Checker:
             if is_expired and event["kind"] == "submit":
                 is_known = any(
                     other["status"] in ACKNOWLEDGED and other["time"] < event["sent"]
-                    for other in self.attempts[event["plan"]["reference"]]
+                    for other in self.attempts[get_attempt_key(event)]
                 )
                 self.expect("an acknowledged plan is never refused as too old", not is_known, event)
         for event in self.events["exit"]:
@@ -446,18 +460,18 @@ class Checker:
         """Judges the requests that begin and end within a fault, except those near a stall of the recorder."""
         for interval in self.events["interval"]:
             start, end = interval["sent"], interval["time"]
-            for reference, attempts in self.attempts.items():
+            for key, attempts in self.attempts.items():
                 is_new = min(attempt["sent"] for attempt in attempts) > start
                 for event in attempts:
                     is_acknowledged = event["status"] in ACKNOWLEDGED
                     if event["node"] in interval.get("isolated", []) and is_new and event["time"] < end:
                         is_saved_elsewhere = any(other["node"] not in interval["isolated"] for other in attempts)
                         self.expect(
-                            "a minority acknowledges nothing", not is_acknowledged or is_saved_elsewhere, reference
+                            "a minority acknowledges nothing", not is_acknowledged or is_saved_elsewhere, key
                         )
                     if self.is_near_stall(event, end) or event["operator"] == RESTRICTED_OPERATOR:
                         continue
-                    if event["plan"]["reference"].endswith(PENDING_TARGET_SUFFIX):
+                    if get_attempt_key(event).endswith(PENDING_TARGET_SUFFIX):
                         # Its target may be unknown, or in flight only on the other side.
                         continue
                     if event["status"] == 503 and self.is_late_withdrawal(event["plan"], event["time"] + 1):
@@ -518,6 +532,7 @@ class Checker:
     def print_report(self):
         print("verdicts:", dict(Counter(e.get("conflict", {}).get("rule", e["status"]) for e in self.saved)))
         print("submissions:", dict(Counter(event["status"] for event in self.events["submit"])))
+        print("amendments:", dict(Counter(e["status"] for e in self.saved if "amendment" in e["plan"])))
         print("scenarios:", len(self.events["scenario"]), "recorder stalls:", len(self.events["recorder_stall"]))
         for promise, count in self.check_counts.items():
             witnesses = self.violations.get(promise, [])

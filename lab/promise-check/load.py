@@ -6,6 +6,7 @@ import json
 import time
 from dataclasses import dataclass, field
 
+from cells import list_representatives
 from cluster import OPERATOR_SCOPES
 from derived_load import OPERATION_BY_KIND
 from plans import PlanGenerator, respell_plan
@@ -66,7 +67,7 @@ class Load:
         return status, answer
 
     async def submit_plan(self, client, plan, session=None, max_attempt_count=1):
-        """Abandons the plan after max_attempt_count attempts, so that a saved refusal can be detected."""
+        """Returns the acknowledgement, or None after max_attempt_count attempts, so a saved refusal is detected."""
         for _ in range(max_attempt_count):
             path = "/v1/plans" + self.random.choice(["", "", "", "?wait_ms=0", "?wait_ms=60"])
             body = respell_plan(plan) if self.random.random() < 0.3 else plan
@@ -76,15 +77,16 @@ class Load:
                 client.acknowledged_ids.append(answer["id"])
                 self.acknowledgements.append((plan, answer))
                 if self.generator.is_old_release:
-                    return
+                    return answer
                 if self.random.random() < 0.15:
                     await self.read_plan(
                         client, answer["id"], self.random.choice([client.session, client.session, None])
                     )
                 elif self.random.random() < 0.15 and "reservations" in plan:
                     await self.read_occupancy(client, plan["reservations"][0], client.session)
-                return
+                return answer
             await asyncio.sleep(0.1)
+        return None
 
     async def submit_new_plan(self, client):
         targets, held_reservations = {}, []
@@ -108,7 +110,7 @@ class Load:
         await self.send_request("plan", client, f"/v1/plans/{plan_id}", session=session, id=plan_id)
 
     async def read_occupancy(self, client, window, session):
-        area = {name: window[name] for name in ("cells", "start", "end")}
+        area = {"cells": list_representatives(window["cells"]), "start": window["start"], "end": window["end"]}
         await self.send_request("occupancy", client, "/v1/occupancy", area, session)
 
     async def read_listing(self, client, after, limit, session=None, node=None, kind="listing"):

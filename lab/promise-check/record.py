@@ -12,6 +12,7 @@ from airspace import ADDED_NETWORK
 from changes import Changes
 from cluster import OPERATOR_SCOPES, SKYWAY, Cluster, ExternalCluster
 from faults import SCENARIOS
+from flight_load import FlightLoad
 from layout_faults import LAYOUT_SCENARIOS, LayoutFaults, run_layout_change
 from load import History, Load
 
@@ -58,6 +59,7 @@ async def record_history(options, cluster, history):
         await asyncio.sleep(5)
         if options.upgrade_from:
             await upgrade_cluster(load, faults, signal.Signals[options.upgrade_signal])
+        flights = group.create_task(FlightLoad(load, Random(options.seed)).run_operations())
         subscribers = [("authority", None), ("acme", None), *(("bolt", node) for node in cluster.nodes)]
         feeds = [group.create_task(load.follow_feed(*subscriber)) for subscriber in subscribers]
         names = options.scenario or faults.random.sample(SCENARIOS, len(SCENARIOS))
@@ -70,7 +72,7 @@ async def record_history(options, cluster, history):
             print(name, flush=True)
             await faults.run_scenario(name)
         load.is_stopping = True
-        await operations
+        await asyncio.gather(operations, flights)
         await asyncio.sleep(3)
         for feed in feeds:
             feed.cancel()

@@ -17,6 +17,7 @@ from airspace import (
     parse_slot,
     round_up_to_slot,
 )
+from cells import get_representative, list_representatives
 
 REDACTED = "redacted"
 CLEARANCE_LEAD_SECONDS = 30
@@ -24,7 +25,7 @@ ENERGY_BY_DB = [int(Decimal(10) ** (Decimal(level) / 10)) for level in range(121
 
 
 class Plan:
-    """A plan's content, by resource. A resource is (cell, slot) or (network, slot)."""
+    """A plan's content, by resource. A resource is (representative cell, slot) or (network, slot)."""
 
     def __init__(self, content, rule_version=2):
         self.rule_version = rule_version
@@ -47,14 +48,15 @@ class Plan:
         self.constraints = defaultdict(list)
         self.touched_names = set()
         for reservation in content.get("reservations", []):
-            for cell, slot in itertools.product(reservation["cells"], list_slots(reservation)):
+            for cell, slot in itertools.product(list_representatives(reservation["cells"]), list_slots(reservation)):
                 self.layers[cell, slot].update(reservation["layers"])
-                self.touched_names.update([cell, *CORRIDORS_BY_CELL[cell]])
-                for corridor in CORRIDORS_BY_CELL[cell]:
+                self.touched_names.update([cell, *CORRIDORS_BY_CELL.get(cell, ())])
+                for corridor in CORRIDORS_BY_CELL.get(cell, ()):
                     self.reserved_corridors[NETWORK_BY_CORRIDOR[corridor], slot].add(corridor)
         for constraint in content.get("constraints", []):
-            self.touched_names.update(constraint.get("cells") or constraint["corridors"])
-            names = constraint.get("cells") or [NETWORK_BY_CORRIDOR[constraint["corridors"][0]]]
+            cells = list_representatives(constraint.get("cells", ()))
+            self.touched_names.update(cells or constraint["corridors"])
+            names = cells or [NETWORK_BY_CORRIDOR[constraint["corridors"][0]]]
             for resource in itertools.product(names, list_slots(constraint)):
                 self.constraints[resource].append(constraint)
         self.resources = {*self.layers, *self.reserved_corridors, *self.constraints}
@@ -239,7 +241,8 @@ class SerialHistory:
             return (
                 not core and conflict["target"] in plan.target_ids and not self.is_active(conflict["target"], includes)
             )
-        resource = (conflict.get("cell") or conflict["network"], parse_slot(conflict["slot_start"]))
+        name = get_representative(conflict["cell"]) if conflict.get("cell") else conflict["network"]
+        resource = (name, parse_slot(conflict["slot_start"]))
         if REDACTED in core:
             named_ids = [item for item in core if item != REDACTED]
             candidates = [item for item in self.admitted_ids_by_resource[resource] if self.is_active(item, includes)]

@@ -1,0 +1,91 @@
+"""The plan that a request of POST /v1/plans/{id}/amend gives, by docs/flights.md. It shares no code with the nodes."""
+
+import math
+from dataclasses import dataclass
+from datetime import datetime
+from typing import Any
+
+from airspace import SLOT_SECONDS, format_time, parse_slot
+
+Record = dict[str, Any]
+
+
+def parse_seconds(text: str) -> float:
+    return datetime.fromisoformat(text).timestamp()
+
+
+def get_attempt_key(event: Record) -> str:
+    """Returns what the attempts of one request share with no other request."""
+    if "amended_id" in event:
+        return f"{event['amended_id']} {parse_seconds(event['body']['as_of'])}"
+    return event["plan"]["reference"]
+
+
+def get_entry_key(entry: Record) -> str:
+    """Returns the get_attempt_key of the request that saved the entry."""
+    if amendment := entry["plan"].get("amendment"):
+        return get_attempt_key({"amended_id": entry["plan"]["replaces"][0], "body": amendment})
+    return entry["reference"]
+
+
+def transform_route(route: list[Record], shift: float = 0, start: float = 0, end: float = math.inf) -> list[Record]:
+    """Shifts the reservations, and returns their parts in [start, end). All values are seconds."""
+    windows = [(max(parse_seconds(r["start"]) + shift, start), min(parse_seconds(r["end"]) + shift, end)) for r in route]
+    return [
+        reservation | {"start": format_time(window[0]), "end": format_time(window[1])}
+        for reservation, window in zip(route, windows, strict=True)
+        if window[0] < window[1]
+    ]
+
+
+def get_start_seconds(route: list[Record]) -> float:
+    return min((parse_seconds(reservation["start"]) for reservation in route), default=math.inf)
+
+
+def get_end_seconds(route: list[Record]) -> float:
+    return max((parse_seconds(reservation["end"]) for reservation in route), default=0)
+
+
+@dataclass
+class Version:
+    """A version of a flight without constraints. Its route includes what its content omits as passed."""
+
+    content: Record
+    route: list[Record]
+    # Whether a diversion had starts_in_air after the take-off, and whether any diversion followed the take-off.
+    is_in_air: bool = False
+    may_be_in_air: bool = False
+
+    def apply_request(self, version_id: str, request: Record) -> "Version":
+        slot_start = parse_slot(request["as_of"]) * SLOT_SECONDS
+        is_in_air, may_be_in_air = self.is_in_air, self.may_be_in_air
+        if "shift_seconds" in request:
+            route = transform_route(self.route, shift=request["shift_seconds"])
+        elif "release_after" in request:
+            route = transform_route(self.route, end=parse_seconds(request["release_after"]))
+        else:
+            route = request["reservations"]
+            has_started = is_in_air or get_start_seconds(self.route) <= parse_seconds(request["as_of"])
+            is_in_air, may_be_in_air = has_started and "starts_in_air" in request, has_started or may_be_in_air
+            if "starts_in_air" in request:
+                held = self.content.get("reservations", [])
+                route = transform_route(held, start=slot_start, end=get_start_seconds(route)) + route
+        content = self.content | {"reservations": transform_route(route, start=slot_start), "replaces": [version_id]}
+        content["reference"] = request.get("reference", content["reference"])
+        return Version(content, route, is_in_air, may_be_in_air)
+
+    def may_refuse(self, request: Record, now_seconds: float) -> bool:
+        """Returns whether the manual gives a reason for 400."""
+        route, as_of = self.apply_request("", request).route, parse_seconds(request["as_of"])
+        if not self.content["reservations"]:
+            return True
+        if "release_after" in request:
+            # An as_of before that of the version reserves passed slots again, as a flight that has ended.
+            is_earlier = parse_slot(request["as_of"]) * SLOT_SECONDS < get_start_seconds(self.content["reservations"])
+            return is_earlier and 0 < get_end_seconds(route) < now_seconds
+        if get_end_seconds(route) < now_seconds:
+            return True
+        if "starts_in_air" in request:
+            start = get_start_seconds(request["reservations"])
+            return not get_start_seconds(self.route) < start <= get_end_seconds(self.route)
+        return self.may_be_in_air and request.get("shift_seconds", 0) > 0 and get_start_seconds(route) > as_of

@@ -6,8 +6,11 @@ from datetime import datetime
 from typing import Any
 
 from airspace import SLOT_SECONDS, format_time, parse_slot
+from serial_rule import CLEARANCE_LEAD_SECONDS
 
 Record = dict[str, Any]
+
+DIVERSION_OVERLAP_SECONDS = 60
 
 
 def parse_seconds(text: str) -> float:
@@ -30,7 +33,9 @@ def get_entry_key(entry: Record) -> str:
 
 def transform_route(route: list[Record], shift: float = 0, start: float = 0, end: float = math.inf) -> list[Record]:
     """Shifts the reservations, and returns their parts in [start, end). All values are seconds."""
-    windows = [(max(parse_seconds(r["start"]) + shift, start), min(parse_seconds(r["end"]) + shift, end)) for r in route]
+    windows = [
+        (max(parse_seconds(r["start"]) + shift, start), min(parse_seconds(r["end"]) + shift, end)) for r in route
+    ]
     return [
         reservation | {"start": format_time(window[0]), "end": format_time(window[1])}
         for reservation, window in zip(route, windows, strict=True)
@@ -69,15 +74,21 @@ class Version:
             is_in_air, may_be_in_air = has_started and "starts_in_air" in request, has_started or may_be_in_air
             if "starts_in_air" in request:
                 held = self.content.get("reservations", [])
-                route = transform_route(held, start=slot_start, end=get_start_seconds(route)) + route
+                end = (get_start_seconds(route) // SLOT_SECONDS + 1) * SLOT_SECONDS + DIVERSION_OVERLAP_SECONDS
+                route = transform_route(held, start=slot_start, end=end) + route
         content = self.content | {"reservations": transform_route(route, start=slot_start), "replaces": [version_id]}
         content["reference"] = request.get("reference", content["reference"])
         return Version(content, route, is_in_air, may_be_in_air)
 
+    def is_late_request(self, request: Record, now_seconds: float) -> bool:
+        """Returns whether a shift or diversion was decided before this version's valid_from, which has passed."""
+        valid_from = get_start_seconds(self.content["reservations"]) - CLEARANCE_LEAD_SECONDS
+        return "release_after" not in request and parse_seconds(request["as_of"]) < valid_from < now_seconds
+
     def may_refuse(self, request: Record, now_seconds: float) -> bool:
         """Returns whether the manual gives a reason for 400."""
         route, as_of = self.apply_request("", request).route, parse_seconds(request["as_of"])
-        if not self.content["reservations"]:
+        if not self.content["reservations"] or self.is_late_request(request, now_seconds):
             return True
         if "release_after" in request:
             # An as_of before that of the version reserves passed slots again, as a flight that has ended.

@@ -397,6 +397,11 @@ class Checker:
             for target_id in plan["replaces"]
         )
 
+    def is_late_request(self, event):
+        if target := self.versions.get(event.get("amended_id")):
+            return target.is_late_request(event["body"], self.get_wall_seconds(event["time"] + 1))
+        return self.is_late_withdrawal(event["plan"], event["time"] + 1)
+
     def check_windows(self):
         """A 400 needs a window that is too old or a flight that has ended, and such a flight is never saved."""
         for event in self.list_answered("submit", "occupancy", "dry_run", statuses=(400,)):
@@ -422,9 +427,7 @@ class Checker:
                 continue
             is_expired = status == 400 and event["kind"] in ("submit", "occupancy", "dry_run")
             is_unknown_plan = status == 404 and event["kind"] == "plan" and not event["session"]
-            if (status, event["kind"]) == (404, "submit") and get_attempt_key(event).endswith(
-                PENDING_TARGET_SUFFIX
-            ):
+            if (status, event["kind"]) == (404, "submit") and get_attempt_key(event).endswith(PENDING_TARGET_SUFFIX):
                 times = [acknowledgement_times.get(i, event["time"]) for i in event["plan"].get("replaces", [])]
                 is_unknown_plan = any(time > event["sent"] for time in times)
             is_permitted = status in (200, 202, 429, 503) or (status, event["kind"]) == (504, "submit")
@@ -466,15 +469,13 @@ class Checker:
                     is_acknowledged = event["status"] in ACKNOWLEDGED
                     if event["node"] in interval.get("isolated", []) and is_new and event["time"] < end:
                         is_saved_elsewhere = any(other["node"] not in interval["isolated"] for other in attempts)
-                        self.expect(
-                            "a minority acknowledges nothing", not is_acknowledged or is_saved_elsewhere, key
-                        )
+                        self.expect("a minority acknowledges nothing", not is_acknowledged or is_saved_elsewhere, key)
                     if self.is_near_stall(event, end) or event["operator"] == RESTRICTED_OPERATOR:
                         continue
                     if get_attempt_key(event).endswith(PENDING_TARGET_SUFFIX):
                         # Its target may be unknown, or in flight only on the other side.
                         continue
-                    if event["status"] == 503 and self.is_late_withdrawal(event["plan"], event["time"] + 1):
+                    if event["status"] == 503 and self.is_late_request(event):
                         # It gets 400 only once no earlier attempt can be decided.
                         continue
                     is_judged = start + FAILOVER_SECONDS < event["sent"] < end - FAILOVER_SECONDS

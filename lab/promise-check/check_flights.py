@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from typing import TYPE_CHECKING
 
 from airspace import list_slots, parse_slot
-from amendments import Record
+from amendments import Record, parse_seconds
 from cells import count_class_members
 from serial_rule import Plan, get_layers
 
@@ -84,6 +84,10 @@ def check_amendments(checker: "Checker") -> None:
         checker.expect("a version has at most one successor", count == 1, target_id)
     for entry in admitted:
         request = checker.list_requests(entry)[0]["body"]
+        if "amendment" in entry["plan"]:
+            target = checker.versions[entry["plan"]["replaces"][0]]
+            is_late = target.is_late_request(request, parse_seconds(entry["filed_at"]))
+            checker.expect("no change decided before valid_from is filed after it", not is_late, request, entry)
         if checker.versions[entry["id"]].is_in_air and "release_after" not in request:
             slots = {slot for reservation in entry["plan"].get("reservations", []) for slot in list_slots(reservation)}
             has_no_gap = bool(slots) and slots >= {*range(parse_slot(entry["filed_at"]), max(slots))}

@@ -8,6 +8,9 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
 
+from airspace import format_time
+from amendments import parse_seconds, transform_route
+from cells import count_class_members, list_children
 from check import Checker, read_events
 
 
@@ -262,7 +265,97 @@ def restore_other_digest(events):
     next(select_events(events, "command", lambda e: e["arguments"][0] == "restore"))["output"] = "digest 0"
 
 
+def list_amendment_copies(events, predicate):
+    """Returns the copies of the first admitted amendment whose request satisfies the predicate."""
+    requests = select_events(events, "submit", lambda e: "amended_id" in e and e["answer"]["status"] == "admitted")
+    plan_id = next(event["answer"]["id"] for event in requests if predicate(event["body"]))
+    return list_copies(events, lambda item: item["id"] == plan_id)
+
+
+def shift_twice_everywhere(events):
+    for verdict in list_amendment_copies(events, lambda request: request.get("shift_seconds") == 90):
+        if "plan" in verdict:
+            verdict["plan"]["reservations"] = transform_route(verdict["plan"]["reservations"], shift=90)
+
+
+def drop_present_routes_everywhere(events):
+    requests = select_events(events, "submit", lambda e: "starts_in_air" in e["body"])
+    route_by_id = {event["answer"]["id"]: event["body"]["reservations"] for event in requests}
+    for event in select_events(events, "final_listing"):
+        for entry in event["answer"]["plans"]:
+            if entry["id"] in route_by_id:
+                entry["plan"]["reservations"] = route_by_id[entry["id"]]
+
+
+def file_amendments_one_day_later(events):
+    for event in select_events(events, "final_listing"):
+        for entry in event["answer"]["plans"]:
+            if "amendment" in entry["plan"]:
+                entry["filed_at"] = format_time(parse_seconds(entry["filed_at"]) + 86400)
+
+
+def save_resent_amendment_as_other_plan(events):
+    event = next(select_events(events, "submit", lambda e: "amended_id" in e))
+    events.append(event | {"answer": event["answer"] | {"id": event["amended_id"]}})
+
+
+def admit_rival_amendment_everywhere(events):
+    def is_rival(item):
+        return "amendment" in item.get("plan", {}) and item.get("conflict", {}).get("rule") == "target_inactive"
+
+    for verdict in list_copies(events, is_rival):
+        verdict["status"] = "admitted"
+        del verdict["conflict"]
+
+
+def refuse_valid_amendments(events):
+    for event in [*select_events(events, "submit", lambda e: "amended_id" in e)][:10]:
+        event |= {"status": 400, "answer": {"error": {"code": "invalid_request", "message": ""}}}
+
+
+def reset_original_id_everywhere(events):
+    for verdict in list_amendment_copies(events, lambda request: True):
+        verdict["original_id"] = verdict["id"]
+
+
+def change_reported_original_id(events):
+    answer = next(select_events(events, "submit", lambda e: "amended_id" in e))["answer"]
+    answer["original_id"] = answer["id"]
+
+
+def find_large_cell_list(events, field, min_cell_count):
+    """Returns the cells of a reservation or constraint in the final listing."""
+    plans = (entry["plan"] for event in select_events(events, "final_listing") for entry in event["answer"]["plans"])
+    cell_lists = (item.get("cells", []) for plan in plans for item in plan.get(field, []))
+    return next(cells for cells in cell_lists if count_class_members(tuple(cells)).total() >= min_cell_count)
+
+
+def drop_cell_of_large_flight(events):
+    find_large_cell_list(events, "reservations", 2401).pop(1000)
+
+
+def shrink_parent_of_large_closure(events):
+    cells = find_large_cell_list(events, "constraints", 10_001)
+    cells[:1] = list_children(cells[0])[:-1]
+
+
+def expand_large_closure(events):
+    cells = find_large_cell_list(events, "constraints", 10_001)
+    cells[:] = [child for cell in cells for child in list_children(cell)]
+
+
 PLANTED_ERRORS = {
+    shift_twice_everywhere: "an amendment is its request, applied once",
+    drop_present_routes_everywhere: "a flight that was diverted in the air has no gap",
+    file_amendments_one_day_later: "no change decided before valid_from is filed after it",
+    save_resent_amendment_as_other_plan: "an acknowledged plan survives",
+    admit_rival_amendment_everywhere: "a version has at most one successor",
+    refuse_valid_amendments: "a valid amendment gets no 400",
+    reset_original_id_everywhere: "original_id is the id of the first version",
+    change_reported_original_id: "original_id never changes",
+    drop_cell_of_large_flight: "a plan stays whole",
+    shrink_parent_of_large_closure: "a plan stays whole",
+    expand_large_closure: "a large closure is written with H3 parents",
     lose_acknowledged_plan: "an acknowledged plan survives",
     save_refused_plan: "a refused attempt is never saved",
     change_reported_verdict: "a verdict never changes",

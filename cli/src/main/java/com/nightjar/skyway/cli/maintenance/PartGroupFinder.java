@@ -73,8 +73,8 @@ final class PartGroupFinder {
     } while (after != null);
     for (Label label : flightLabels) {
       List<ListedPlan> saved = client.findPlansWithContent(label.operator(), label.reference());
-      addLinkedFlights(label, saved);
-      addUnlinkedFlights(label, saved);
+      addLinkedFlights(saved);
+      addUnlinkedFlights(saved);
     }
     addRemainingParts();
     partsBySeries.forEach(this::addSeries);
@@ -109,7 +109,7 @@ final class PartGroupFinder {
     }
   }
 
-  private void addLinkedFlights(Label label, List<ListedPlan> saved) {
+  private void addLinkedFlights(List<ListedPlan> saved) {
     // A part that was filed with targets or retried is listed under its id without them.
     Map<PlanId, ListedPlan> admittedByLink = new HashMap<>();
     for (ListedPlan listed : saved) {
@@ -122,22 +122,47 @@ final class PartGroupFinder {
             listed);
       }
     }
+    List<List<Part>> releasedFlights = new ArrayList<>();
     for (List<PlanId> links :
         saved.stream().map(listed -> getLinks(getPlan(listed))).distinct().toList()) {
-      List<Part> parts =
+      List<Part> versions =
           links.stream()
               .flatMap(id -> Stream.ofNullable(admittedByLink.get(id)))
-              .flatMap(listed -> Stream.ofNullable(findActiveVersion(listed, links)))
+              .sorted(
+                  Comparator.comparing(
+                      listed -> Objects.requireNonNull(getPlan(listed).findFlightWindow())))
+              .flatMap(listed -> Stream.ofNullable(findLastVersion(listed, links)))
               .toList();
-      if (parts.size() == links.size()
-          && parts.stream().anyMatch(part -> !getLinks(part.plan()).isEmpty())) {
-        addLinkedGroup(label, parts);
+      List<Part> parts = versions.stream().filter(PartGroupFinder::hasReservations).toList();
+      if (versions.size() != links.size()
+          || parts.stream().allMatch(part -> getLinks(part.plan()).isEmpty())) {
+        continue;
+      }
+      if (parts.equals(versions)) {
+        addLinkedGroup(parts);
+      } else if (parts.equals(versions.subList(0, parts.size()))) {
+        releasedFlights.add(parts);
+      }
+    }
+    // A release cancels the last parts, but so does an operator whose extension has failed.
+    for (List<Part> parts : releasedFlights) {
+      if (isUngrouped(parts)) {
+        addFlight(parts, Basis.INFERRED);
       }
     }
   }
 
+  /** The flight keeps the reference of its first part's active version. */
+  private void addFlight(List<Part> parts, Basis basis) {
+    groups.add(new PartGroup(parts.getFirst().plan().reference(), parts, basis));
+  }
+
+  private boolean isUngrouped(List<Part> parts) {
+    return Collections.disjoint(listGroupedIds(), parts.stream().map(Part::id).toList());
+  }
+
   /** An extension shares its first parts with the shorter flight, so both become one group. */
-  private void addLinkedGroup(Label label, List<Part> parts) {
+  private void addLinkedGroup(List<Part> parts) {
     List<PartGroup> overlapping =
         groups.stream()
             .filter(group ->
@@ -145,11 +170,7 @@ final class PartGroupFinder {
             .toList();
     groups.removeAll(overlapping);
     Stream<Part> earlierParts = overlapping.stream().flatMap(group -> group.parts().stream());
-    groups.add(
-        new PartGroup(
-            label.reference(),
-            Stream.concat(earlierParts, parts.stream()).distinct().toList(),
-            Basis.LINKED));
+    addFlight(Stream.concat(earlierParts, parts.stream()).distinct().toList(), Basis.LINKED);
   }
 
   private void addRemainingParts() {
@@ -160,11 +181,10 @@ final class PartGroupFinder {
             Collectors.groupingBy(
                 part -> getLinks(part.plan()), LinkedHashMap::new, Collectors.toList()))
         .forEach((_, parts) ->
-            groups.add(
-                new PartGroup(parts.getFirst().plan().reference(), parts, Basis.INCOMPLETE)));
+addFlight(parts, Basis.INCOMPLETE));
   }
 
-  private void addUnlinkedFlights(Label label, List<ListedPlan> saved) {
+  private void addUnlinkedFlights(List<ListedPlan> saved) {
     List<ListedPlan> candidates =
         saved.stream()
             .filter(listed ->
@@ -180,16 +200,15 @@ final class PartGroupFinder {
       List<ListedPlan> chain = followChain(first, candidates);
       List<Part> versions =
           chain.stream()
-              .flatMap(listed -> Stream.ofNullable(findActiveVersion(listed, List.of())))
+              .flatMap(listed -> Stream.ofNullable(findLastVersion(listed, List.of())))
+.filter(PartGroupFinder::hasReservations)
               .toList();
       List<Part> parts = versions.stream().distinct().toList();
       boolean isComplete = versions.size() == chain.size() && !isFull(getPlan(chain.getLast()));
       if (chain.size() > 1
           && parts.size() > (isComplete ? 1 : 0)
-          && Collections.disjoint(listGroupedIds(), parts.stream().map(Part::id).toList())) {
-        groups.add(
-            new PartGroup(
-                label.reference(), parts, isComplete ? Basis.INFERRED : Basis.INCOMPLETE));
+          && isUngrouped(parts)) {
+        addFlight(parts, isComplete ? Basis.INFERRED : Basis.INCOMPLETE);
       }
     }
   }
@@ -250,14 +269,13 @@ final class PartGroupFinder {
         IntStream.rangeClosed(1, series.partCount()).toArray());
   }
 
-  /** Follows the owner's amendments. One that states other {@code links} is of another route. */
-  private @Nullable Part findActiveVersion(ListedPlan listed, List<PlanId> links) {
+  /** Follows the owner's amendments, up to a cancellation. One that states other {@code links} is of another route. */
+  private @Nullable Part findLastVersion(ListedPlan listed, List<PlanId> links) {
     Part part = new Part(listed.id(), getPlan(listed));
-    for (PlanId nextId = listed.replacedBy(); nextId != null; ) {
+    for (PlanId nextId = listed.replacedBy(); nextId != null && hasReservations(part); ) {
       PlanAnswer answer = client.readPlan(nextId);
       Plan plan = Objects.requireNonNull(answer.plan());
-      if (plan.reservations().isEmpty()
-          || !plan.operator().equals(listed.operator())
+      if (!plan.operator().equals(listed.operator())
           || !(getLinks(plan).isEmpty() || getLinks(plan).equals(links))) {
         return null;
       }
@@ -278,6 +296,10 @@ final class PartGroupFinder {
     long tripleCount = PlanSize.countTriples(plan.reservations(), airspace);
     return tripleCount <= PART_TRIPLE_COUNT
         && tripleCount + airspace.getConfig().layerCount() > PART_TRIPLE_COUNT;
+  }
+
+  private static boolean hasReservations(Part part) {
+    return !part.plan().reservations().isEmpty();
   }
 
   private static List<PlanId> getLinks(Plan plan) {

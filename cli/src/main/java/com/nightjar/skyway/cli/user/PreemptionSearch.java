@@ -154,7 +154,7 @@ final class PreemptionSearch {
   private boolean addReplaceableFlight(ConflictAnswer conflict) {
     PlanId unverifiedId = null;
     for (PlanId id : conflict.core().reversed()) {
-      if (!acceptZones(IntStream.of(id.getHomeZone()))) {
+      if (id.equals(PlanId.REDACTED) || !acceptZones(IntStream.of(id.getHomeZone()))) {
         continue;
       }
       PlanAnswer saved = client.readPlan(id);
@@ -184,6 +184,11 @@ final class PreemptionSearch {
           ErrorCode.UNAVAILABLE,
           "no node can tell whether flight %s has started; submit the emergency again"
               .formatted(unverifiedId));
+    }
+    if (conflict.core().contains(PlanId.REDACTED)) {
+      throw new RequestException(
+          ErrorCode.FORBIDDEN,
+          "another operator's flight is in the way; preempting it needs scope authority");
     }
     return false;
   }

@@ -82,6 +82,42 @@ class MergePartsTest extends ArchiveFixture {
     }
   }
 
+  @Test
+  void mergesReleasedFlightOnConfirmationWithItsLatestReference() throws Exception {
+    List<Plan> parts = linkParts(createParts("released", 40, 1));
+    List<PlanId> ids = addPlans(parts);
+    Plan renamed =
+        parts
+            .getFirst()
+            .withReference("renamed")
+            .withEffects(parts.getFirst().reservations(), List.of(), ids.subList(0, 1));
+    List<PlanId> released = List.of(addPlans(List.of(renamed)).getFirst(), ids.get(1));
+    addCancellation("acme", ids.get(2));
+    List<PlanId> withdrawn = addPlans(linkParts(createParts("withdrawn", 41, 1)));
+    addCancellation("authority", withdrawn.get(2));
+    List<PlanId> interrupted = addPlans(linkParts(createParts("interrupted", 42, 1)));
+    addCancellation("acme", interrupted.get(1));
+    BackupFile.writeFile(directory.resolve("split"), history);
+    try (TestCluster cluster = restoreCluster("source", "split", 1, 2)) {
+      assertThat(runMerge("--dry-run")).contains("Would merge 0 of 3");
+
+      assertThat(
+              runMerge(
+                  "--confirm=%s,%s,%s"
+                      .formatted(released.getFirst(), withdrawn.getFirst(), interrupted.getFirst())))
+          .contains("Merged 1 of 3");
+
+      assertThat(readUnion(cluster.client, released).reference()).isEqualTo("renamed");
+    }
+  }
+
+  private void addCancellation(String operator, PlanId id) {
+    addPlans(
+        List.of(
+            new Plan(
+                operator, "cancel", 1, Noise.UNSTATED, false, List.of(), List.of(), List.of(id))));
+  }
+
   private String runMerge(String option) {
     return TestCluster.runCommand(
         1, "merge-parts", "--cluster=" + directory.resolve("source/cluster"), option);

@@ -25,14 +25,19 @@ import com.nightjar.skyway.model.Rule;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.server.grpc.PlanEncoder;
 import com.nightjar.skyway.server.grpc.v1.SkywayProto;
+import com.nightjar.skyway.server.security.Scope;
+import com.nightjar.skyway.server.security.TokenSigner;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A change of a flight is atomic, happens once, and leaves no gap in what the flight holds. */
 class AmendmentClusterTest extends AbstractFlightClusterTest {
@@ -196,6 +201,79 @@ class AmendmentClusterTest extends AbstractFlightClusterTest {
             "--starts-in-air",
             "--route=" + cluster.writeFile(imported.output()));
     assertThat(result.exitCode()).as("%s, %s", imported, result).isZero();
+  }
+
+  /** The time margin puts the first reservation of a route at second 2 into the slot before. */
+  @ParameterizedTest
+  @CsvSource({"54, 2, 1", "55, 40, 1", "56, 58, 2"})
+  void diversionByCoordinatesKeepsPresentRouteUntilItsStart(
+      int latitude, int secondInSlot, int expectedSlotCount) throws IOException {
+    Plan flight = createRoute(latitude, -120, 12);
+    SkywayClient client = clients.getClient(flight.operator());
+    PlanId id = client.submitPlan(flight).id();
+    long slotSeconds = flight.reservations().get(5).window().getStartSeconds();
+    String body =
+        """
+        {'as_of': '%s', 'start': '%s', 'altitude_m': 100, 'speed_mps': 15, 'starts_in_air': true,
+         'coordinates': {'type': 'LineString', 'coordinates': [[-99.95, %d], [-99.95, %<d.03]]}}
+        """
+            .formatted(
+                client.readServiceTime(),
+                Instant.ofEpochSecond(slotSeconds + secondInSlot),
+                latitude);
+
+    assertThat(postAmendment(client, id, body).path("status").asText()).isEqualTo("admitted");
+
+    assertThat(client.readPlan(client.readPlan(id).current()).plan().reservations())
+        .containsAll(flight.reservations().subList(4, 5 + expectedSlotCount))
+        .doesNotContainAnyElementsOf(flight.reservations().subList(7, 12));
+    assertThatThrownBy(() ->
+            postAmendment(client, id, body.replace("'start':", "'time_margin_s': 31, 'start':")))
+        .hasMessageContaining("time_margin_s is 31");
+  }
+
+  @Test
+  void changeDecidedBeforeValidFromCannotFollowClearance() throws Exception {
+    Plan flight = createRoute(57, 1800, 5);
+    SkywayClient client = clients.getClient(flight.operator());
+    PlanId firstId = client.submitPlan(flight).id();
+    Instant asOf = client.readServiceTime().minusSeconds(60);
+    AmendRequest advance =
+        AmendRequest.ofShift(
+            asOf, asOf.getEpochSecond() + 80 - flight.findFlightWindow().getStartSeconds());
+    PlanId id = client.amendPlan(firstId, advance).id();
+    assertThat(client.confirmClearance(id).cleared()).isTrue();
+
+    for (AmendRequest request :
+        List.of(
+            AmendRequest.ofShift(asOf, 900),
+            AmendRequest.ofDiversion(asOf, flight.reservations()))) {
+      assertThatThrownBy(() -> client.amendPlan(id, request))
+          .hasMessageContaining("may have been cleared");
+    }
+
+    assertThat(client.amendPlan(firstId, advance).active()).isTrue();
+    Plan edited = client.readPlan(id).plan().withEffects(flight.reservations(), List.of(), List.of(id));
+    assertThat(client.checkPlan(edited).active()).isTrue();
+    assertThat(client.amendPlan(id, AmendRequest.ofRelease(asOf, asOf.plusSeconds(200))).active())
+        .isTrue();
+  }
+
+  @Test
+  void preemptionWithoutScopeAuthorityNamesThatScope() throws IOException {
+    Plan flight = createRoute(58, 1800, 1);
+    clients.submitPlan(flight);
+    Plan emergency =
+        new Plan("medic", "medevac", 1, 60, true, flight.reservations(), List.of(), List.of());
+
+    CommandResult result =
+        cluster.runWithToken(
+            new TokenSigner(cluster.cluster.getSecurityFiles().getTokenSigningKey()).signToken("medic", Set.of(Scope.EMERGENCY), Instant.now().plusSeconds(3600)),
+            "submit",
+            "--preempt",
+            cluster.writePlans(emergency));
+
+    assertThat(result.output()).contains("needs scope authority");
   }
 
   @Test

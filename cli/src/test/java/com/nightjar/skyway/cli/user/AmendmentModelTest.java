@@ -12,6 +12,7 @@ import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.AmendRequest;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Cells;
+import com.nightjar.skyway.model.FlightStarts;
 import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
@@ -244,7 +245,15 @@ class AmendmentModelTest {
     } catch (InactivePlanException error) {
       recordAdmission(request, error.getId());
     } catch (RequestException error) {
-      assertThat(error).hasMessageContaining("divert it instead");
+      Instant validFrom =
+          Instant.EPOCH.plusNanos(
+              FlightStarts.getClearanceNanos(
+                  client.readPlan(request.target()).plan().findFlightWindow().startNanos()));
+      boolean isLate =
+          request.body().asOf().isBefore(validFrom)
+              && validFrom.isBefore(client.readServiceTime().plusSeconds(1));
+      assertThat(error)
+          .hasMessageFindingMatch("divert it instead" + (isLate ? "|may have been cleared" : ""));
       rejectedRequests.add(request);
     }
   }

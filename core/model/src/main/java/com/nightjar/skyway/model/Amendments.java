@@ -21,6 +21,12 @@ public final class Amendments {
   /** How far {@code as_of} may be ahead of the clock of the node that checks it. */
   private static final Duration MAX_CLOCK_LEAD = Duration.ofSeconds(2);
 
+  /**
+   * How long a diversion in the air keeps the present route after the new one's first slot. A route
+   * from coordinates has whole slots and a time margin, so its aircraft turns later than it begins.
+   */
+  public static final Duration DIVERSION_OVERLAP = Duration.ofMinutes(1);
+
   private final PlanId flightId;
   private final Plan flight;
   private final Instant asOf;
@@ -257,8 +263,12 @@ public final class Amendments {
           PlanValidator.formatTime(route.getStartNanos()),
           PlanValidator.formatTime(held.endNanos()));
     }
+    long retainedEndNanos =
+        airspace.alignWindow(new Window(startNanos, startNanos + 1)).endNanos()
+            + DIVERSION_OVERLAP.toNanos();
     List<Reservation> retained =
-        clipReservations(flight.reservations(), new Window(currentSlot.startNanos(), startNanos));
+        clipReservations(
+            flight.reservations(), new Window(currentSlot.startNanos(), retainedEndNanos));
     return new Route(Stream.concat(retained.stream(), reservations.stream()).toList(), hasStarted);
   }
 

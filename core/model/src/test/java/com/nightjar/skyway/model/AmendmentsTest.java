@@ -57,7 +57,7 @@ class AmendmentsTest {
             "c0b607e1ac4d9722c5fb98198f6a8829510b8a9b0401f326",
             "b364529b2c4d9722caee1cc4f22495144b42ea8f31646b69",
             "c0b607e1ac4d9722a63c6c4da7ca84e3d922ba51482fae3e",
-            "c0b607e1ac4d97226fac8639a81c8a67fb4d07d03329460a");
+            "c0b607e1ac4d972277894432f77f28f46ee844f6fb35fcfd");
   }
 
   @Test
@@ -108,9 +108,9 @@ class AmendmentsTest {
   }
 
   @Test
-  void diversionInTheAirKeepsPresentRouteUntilNewOneBegins() {
+  void diversionInTheAirKeepsPresentRouteForOneMinuteAfterFirstSlotOfNewOne() {
     assertThat(applyRequest(FLIGHT, createAirborneDiversion(630, 13)).reservations())
-        .containsExactly(createLeg(5, 10, 12), createLeg(6, 12, 13), createLeg(12, 13, 18));
+        .containsExactly(createLeg(5, 10, 12), createLeg(6, 12, 14), createLeg(12, 13, 18), createLeg(7, 14, 15));
     assertThatThrownBy(() -> applyRequest(FLIGHT, createAirborneDiversion(630, 21)))
         .hasMessageContaining("expected a time during flight");
     assertThatThrownBy(() -> applyRequest(FLIGHT, createAirborneDiversion(-600, 0)))

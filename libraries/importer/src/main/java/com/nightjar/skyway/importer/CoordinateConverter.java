@@ -2,6 +2,7 @@ package com.nightjar.skyway.importer;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.Amendments;
 import com.nightjar.skyway.model.PlanSize;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Reservation;
@@ -18,7 +19,7 @@ public final class CoordinateConverter {
   private static final int MAX_DOCUMENT_LENGTH = 64 << 10;
 
   private static final Pattern OPTION_NAME =
-      Pattern.compile("--(start|end|altitude-m|speed-mps|ground-elevation-m)\\b");
+      Pattern.compile("--(start|end|altitude-m|speed-mps|ground-elevation-m|time-margin-s|starts-in-air)\\b");
 
   /**
    * The reservations, and what was assumed to compute them.
@@ -83,6 +84,12 @@ public final class CoordinateConverter {
 
   static ReservationSet coverFlight(
       List<Feature> legs, ImportContext context, CellCover cellCover, LayerConverter layers) {
+    long maxMarginSeconds = Amendments.DIVERSION_OVERLAP.toSeconds() / 2;
+    if (context.options().startsInAir() && context.options().margins().seconds() > maxMarginSeconds) {
+      throw RequestException.createInvalid(
+          "--time-margin-s is %s, expected at most %d with --starts-in-air; pass --end to allow a later landing",
+          context.options().margins().seconds(), maxMarginSeconds);
+    }
     ReservationSet reservations = new ReservationSet(context.airspace());
     for (int index = 0; index < legs.size(); index++) {
       switch (legs.get(index)) {

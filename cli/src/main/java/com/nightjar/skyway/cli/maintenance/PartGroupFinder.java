@@ -180,8 +180,7 @@ final class PartGroupFinder {
         .collect(
             Collectors.groupingBy(
                 part -> getLinks(part.plan()), LinkedHashMap::new, Collectors.toList()))
-        .forEach((_, parts) ->
-addFlight(parts, Basis.INCOMPLETE));
+        .forEach((_, parts) -> addFlight(parts, Basis.INCOMPLETE));
   }
 
   private void addUnlinkedFlights(List<ListedPlan> saved) {
@@ -201,13 +200,11 @@ addFlight(parts, Basis.INCOMPLETE));
       List<Part> versions =
           chain.stream()
               .flatMap(listed -> Stream.ofNullable(findLastVersion(listed, List.of())))
-.filter(PartGroupFinder::hasReservations)
+              .filter(PartGroupFinder::hasReservations)
               .toList();
       List<Part> parts = versions.stream().distinct().toList();
       boolean isComplete = versions.size() == chain.size() && !isFull(getPlan(chain.getLast()));
-      if (chain.size() > 1
-          && parts.size() > (isComplete ? 1 : 0)
-          && isUngrouped(parts)) {
+      if (chain.size() > 1 && parts.size() > (isComplete ? 1 : 0) && isUngrouped(parts)) {
         addFlight(parts, isComplete ? Basis.INFERRED : Basis.INCOMPLETE);
       }
     }
@@ -269,7 +266,10 @@ addFlight(parts, Basis.INCOMPLETE));
         IntStream.rangeClosed(1, series.partCount()).toArray());
   }
 
-  /** Follows the owner's amendments, up to a cancellation. One that states other {@code links} is of another route. */
+  /**
+   * Follows the owner's amendments, up to a cancellation. One that states other {@code links} is of
+   * another route.
+   */
   private @Nullable Part findLastVersion(ListedPlan listed, List<PlanId> links) {
     Part part = new Part(listed.id(), getPlan(listed));
     for (PlanId nextId = listed.replacedBy(); nextId != null && hasReservations(part); ) {

@@ -104,7 +104,8 @@ class MergePartsTest extends ArchiveFixture {
       assertThat(
               runMerge(
                   "--confirm=%s,%s,%s"
-                      .formatted(released.getFirst(), withdrawn.getFirst(), interrupted.getFirst())))
+                      .formatted(
+                          released.getFirst(), withdrawn.getFirst(), interrupted.getFirst())))
           .contains("Merged 1 of 3");
 
       assertThat(readUnion(cluster.client, released).reference()).isEqualTo("renamed");

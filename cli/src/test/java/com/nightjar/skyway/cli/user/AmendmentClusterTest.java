@@ -253,7 +253,8 @@ class AmendmentClusterTest extends AbstractFlightClusterTest {
     }
 
     assertThat(client.amendPlan(firstId, advance).active()).isTrue();
-    Plan edited = client.readPlan(id).plan().withEffects(flight.reservations(), List.of(), List.of(id));
+    Plan edited =
+        client.readPlan(id).plan().withEffects(flight.reservations(), List.of(), List.of(id));
     assertThat(client.checkPlan(edited).active()).isTrue();
     assertThat(client.amendPlan(id, AmendRequest.ofRelease(asOf, asOf.plusSeconds(200))).active())
         .isTrue();
@@ -268,7 +269,8 @@ class AmendmentClusterTest extends AbstractFlightClusterTest {
 
     CommandResult result =
         cluster.runWithToken(
-            new TokenSigner(cluster.cluster.getSecurityFiles().getTokenSigningKey()).signToken("medic", Set.of(Scope.EMERGENCY), Instant.now().plusSeconds(3600)),
+            new TokenSigner(cluster.cluster.getSecurityFiles().getTokenSigningKey())
+                .signToken("medic", Set.of(Scope.EMERGENCY), Instant.now().plusSeconds(3600)),
             "submit",
             "--preempt",
             cluster.writePlans(emergency));

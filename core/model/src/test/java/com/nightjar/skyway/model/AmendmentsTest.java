@@ -110,7 +110,11 @@ class AmendmentsTest {
   @Test
   void diversionInTheAirKeepsPresentRouteForOneMinuteAfterFirstSlotOfNewOne() {
     assertThat(applyRequest(FLIGHT, createAirborneDiversion(630, 13)).reservations())
-        .containsExactly(createLeg(5, 10, 12), createLeg(6, 12, 14), createLeg(12, 13, 18), createLeg(7, 14, 15));
+        .containsExactly(
+            createLeg(5, 10, 12),
+            createLeg(6, 12, 14),
+            createLeg(12, 13, 18),
+            createLeg(7, 14, 15));
     assertThatThrownBy(() -> applyRequest(FLIGHT, createAirborneDiversion(630, 21)))
         .hasMessageContaining("expected a time during flight");
     assertThatThrownBy(() -> applyRequest(FLIGHT, createAirborneDiversion(-600, 0)))

@@ -19,7 +19,8 @@ public final class CoordinateConverter {
   private static final int MAX_DOCUMENT_LENGTH = 64 << 10;
 
   private static final Pattern OPTION_NAME =
-      Pattern.compile("--(start|end|altitude-m|speed-mps|ground-elevation-m|time-margin-s|starts-in-air)\\b");
+      Pattern.compile(
+          "--(start|end|altitude-m|speed-mps|ground-elevation-m|time-margin-s|starts-in-air)\\b");
 
   /**
    * The reservations, and what was assumed to compute them.
@@ -85,7 +86,8 @@ public final class CoordinateConverter {
   static ReservationSet coverFlight(
       List<Feature> legs, ImportContext context, CellCover cellCover, LayerConverter layers) {
     long maxMarginSeconds = Amendments.DIVERSION_OVERLAP.toSeconds() / 2;
-    if (context.options().startsInAir() && context.options().margins().seconds() > maxMarginSeconds) {
+    if (context.options().startsInAir()
+        && context.options().margins().seconds() > maxMarginSeconds) {
       throw RequestException.createInvalid(
           "--time-margin-s is %s, expected at most %d with --starts-in-air; pass --end to allow a later landing",
           context.options().margins().seconds(), maxMarginSeconds);

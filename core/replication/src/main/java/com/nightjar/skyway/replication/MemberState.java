@@ -85,7 +85,10 @@ final class MemberState {
   /** See {@link PeerReport#absentMask}. Only the {@link RestartRecord} stores it. */
   int absentMask;
 
-  /** See {@link RecoveryReport#proxyMask}. Proxies are never stored. */
+  /**
+   * See {@link RecoveryReport#proxyMask}. Proxies are never stored. They outlast a pause, but only a
+   * voter reports them, because a paused process may have been superseded.
+   */
   int proxyMask;
 
   /** How far ahead of the clock this member closes its own stream. See {@link WatermarkLead}. */
@@ -128,6 +131,7 @@ final class MemberState {
     wasPausedAsVoter = false;
     longSilentMask = 0;
     absentMask = 0;
+    proxyMask = 0;
     resetRecovery();
   }
 
@@ -136,7 +140,6 @@ final class MemberState {
     isVoting = false;
     isAttested = false;
     silentMask = 0;
-    proxyMask = 0;
     changeCount++;
   }
 
@@ -203,7 +206,7 @@ final class MemberState {
         hasLostData && !isWitnessDurable,
         silentMask,
         getDurableSuspendedMask(),
-        proxyMask,
+        isVoting ? proxyMask : 0,
         isFirstStartBlocked,
         hasFirstStartExpired,
         wasPausedAsVoter,

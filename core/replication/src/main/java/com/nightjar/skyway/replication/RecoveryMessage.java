@@ -19,6 +19,7 @@ final class RecoveryMessage {
   String describeAnswers(RecoveryQuorum quorum) {
     StringJoiner members = new StringJoiner("; ", " (", "); ");
     addMembers(members, "voting", quorum.getVoterMask());
+    addMembers(members, "waiting after a pause", quorum.getPausedMask());
     addMembers(members, "waiting with data", quorum.getWaitingWitnessMask());
     addMembers(members, "waiting with an unused disk", quorum.getUnattestedUnusedMask());
     addMembers(

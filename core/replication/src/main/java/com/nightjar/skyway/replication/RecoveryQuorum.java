@@ -100,7 +100,11 @@ final class RecoveryQuorum {
   }
 
   int getWaitingWitnessMask() {
-    return witnessMask & ~voterMask;
+    return witnessMask & ~voterMask & ~pausedMask;
+  }
+
+  int getPausedMask() {
+    return pausedMask;
   }
 
   int getEmptyMask() {

@@ -88,6 +88,36 @@ class PauseTest {
     group.verifyConvergence();
   }
 
+  /** The two voters are no majority, so they could not acquire the proxies again. */
+  @Test
+  void keepsProxiesThroughPauseBesideVoter() {
+    SimulatedGroup group = startGroup(5);
+    crashAndSuspend(group, group.members.subList(3, 5));
+    SimulatedMember rebooted = group.getMember(2);
+    rebooted.hasRebooted = () -> true;
+    rebooted.crashProcess();
+    for (SimulatedMember voter : group.members.subList(0, 2)) {
+      voter.pauseProcess(PAUSE_MICROS);
+      group.runFor(PAUSE_MICROS + SECOND_MICROS);
+    }
+    rebooted.startProcess();
+    group.verifyConvergence();
+  }
+
+  @Test
+  void lastVoterThatPausedBesideRestartContinuesOnceAttested() {
+    SimulatedGroup group = startGroup(3);
+    crashAndSuspend(group, List.of(group.getMember(2)));
+    group.getMember(0).pauseProcess(PAUSE_MICROS);
+    group.getMember(1).restartProcess();
+    group.runFor(PAUSE_MICROS);
+    List<SimulatedMember> waiting = group.members.subList(0, 2);
+    requireWaiting(
+        group, waiting, "waiting after a pause: m0; waiting with data: m1", "skyway cluster attest");
+    attestMembers(waiting, OperatorStatement.CurrentDisk::new);
+    group.verifyConvergence();
+  }
+
   @Test
   void whollyPausedMajorityLearnsOfItsMoveBeforeItVotes() {
     SimulatedGroup group = startGroup(3);

@@ -16,7 +16,7 @@ class RandomFaultTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 12})
   void keepsInvariantsUnderFaultsAndThenMakesProgress(int memberCount) {
-    runSeeds(memberCount, _ -> {});
+    runSeeds(memberCount, RandomFaultTest::runSchedule);
   }
 
   @ParameterizedTest
@@ -24,12 +24,39 @@ class RandomFaultTest {
   void keepsInvariantsWhenMostRestartsAreWithinOneBoot(int memberCount) {
     runSeeds(
         memberCount,
-        group ->
-            group.members.forEach(
-                member -> member.hasRebooted = () -> group.random.nextInt(4) == 0));
+        group -> {
+          group.members.forEach(member -> member.hasRebooted = () -> group.random.nextInt(4) == 0);
+          runSchedule(group);
+        });
   }
 
-  private static void runSeeds(int memberCount, Consumer<SimulatedGroup> configureGroup) {
+  /** The pauses of {@link FaultSchedule} are too short for a {@link Resumption}. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 4, 5, 12})
+  void keepsInvariantsWhenLongPausesInterruptFaults(int memberCount) {
+    runSeeds(
+        memberCount,
+        group -> {
+          group.members.forEach(member -> member.hasRebooted = group.random::nextBoolean);
+          runSchedule(group, faults -> applyFaultsWithLongPauses(group, faults));
+        });
+  }
+
+  private static void applyFaultsWithLongPauses(SimulatedGroup group, FaultSchedule faults) {
+    long minPauseMicros = Resumption.MAX_PAUSE_MICROS - SimulatedGroup.SECOND_MICROS / 4;
+    faults.applyFaults(4 * SimulatedGroup.SECOND_MICROS);
+    for (int count = 0; count < 2; count++) {
+      for (SimulatedMember member : group.members) {
+        if (member.isRunning() && group.random.nextInt(4) > 0) {
+          member.pauseProcess(minPauseMicros + group.random.nextLong(SimulatedGroup.SECOND_MICROS));
+        }
+      }
+      group.runFor(minPauseMicros);
+      faults.applyFaults(4 * SimulatedGroup.SECOND_MICROS);
+    }
+  }
+
+  private static void runSeeds(int memberCount, Consumer<SimulatedGroup> runGroup) {
     int seedCount = SEED_FACTOR * (memberCount == 12 ? 6 : 30);
     long limitedSeedCount =
         LongStream.range(FIRST_SEED, FIRST_SEED + seedCount)
@@ -37,8 +64,8 @@ class RandomFaultTest {
             .filter(seed -> {
               try {
                 SimulatedGroup group = new SimulatedGroup(memberCount, seed);
-                configureGroup.accept(group);
-                return runSchedule(group).countLimits() > 0;
+                runGroup.accept(group);
+                return group.countLimits() > 0;
               } catch (AssertionError | RuntimeException e) {
                 throw new AssertionError(memberCount + " members, seed " + seed + ": " + e, e);
               }
@@ -61,6 +88,10 @@ class RandomFaultTest {
   }
 
   private static SimulatedGroup runSchedule(SimulatedGroup group) {
+    return runSchedule(group, faults -> faults.applyFaults(25 * SimulatedGroup.SECOND_MICROS));
+  }
+
+  private static SimulatedGroup runSchedule(SimulatedGroup group, Consumer<FaultSchedule> applyFaults) {
     int memberCount = group.members.size();
     group.flushIntervalMicros = memberCount == 12 ? 10_000 : 2_000 + group.random.nextLong(8_000);
     group.network.scaleDelays(group.random.nextDouble(0.01, 3));
@@ -69,7 +100,7 @@ class RandomFaultTest {
     group.startAllMembers();
     group.runFor(group.random.nextLong(2 * SimulatedGroup.SECOND_MICROS));
     FaultSchedule faults = new FaultSchedule(group);
-    faults.applyFaults(25 * SimulatedGroup.SECOND_MICROS);
+    applyFaults.accept(faults);
     faults.removeFaults();
     group.verifyConvergence();
     return group;

@@ -9,7 +9,7 @@ Data that it wrote must still open. This remains for it:
 |---|---|
 | ballots of a higher epoch | `Epochs` ignores frames of a lower epoch, and ends a node whose own promises are of one. |
 | the log's record with the loss bound | Replay makes the bound the group's origin. A node that had not yet copied the lost crossing plans thus waits for a snapshot, and does not decide without them. |
-| `rollback_count` in `layout.json` | A higher count still overrides a later generation, as an outdated cluster directory may name one. |
+| `rollback_count` in `layout.json` | A higher count still overrides a later generation, as an outdated cluster directory may name one. A data directory with a lower count [ends its node](bug-rolled-back-generation-deleted.md). |
 | plans whose target or core was lost | The engine, feeds and explanations still tolerate them. |
 
 Two forced recoveries could start the same epoch, and 0.3.0 kept the earlier one's disks out by their time. That comparison is gone, so such a disk must be replaced before the upgrade, as its node already demanded.

@@ -13,7 +13,7 @@
 | A paused process recovers as after a reboot | Not built. With one of three nodes down, every long pause would need an operator. |
 | A paused process resumes, and needs one voter | Chosen. |
 
-**Rule.** A process that finds 10 s between two of its steps stops voting before it handles a frame, takes the next incarnation, and loses its proxies. One voter's answer lets it vote again, as does any other quorum.
+**Rule.** A process that finds 10 s between two of its steps stops voting before it handles a frame, takes the next incarnation, and withholds its proxies until it votes again. One voter's answer lets it vote again, as does any other quorum.
 So does a majority of paused processes, after 2 s in which every reachable peer can supersede them.
 An attestation counts once the attested process has run for 10 s, so an earlier process that has been paused since the copy has been paused for that long.
 
@@ -24,6 +24,7 @@ The C++ model does not have the rule; the evidence is the two tests and this arg
 The limit is 10 s because a replica without a majority stops calling plans active after that time, so the same pause ends its answers. A shorter one would turn a starved host into a wait for an operator.
 
 **Cost.** If a node is missing, and the last voters pause for 10 s while others restart, the group waits for `cluster attest`. That is step 3 as its members see it.
+Of 600 simulated schedules of pauses, restarts and partitions beside a failed minority, 27 needed an operator only with the rule. In 26 no voter was left. The other one was [a bug](bug-pause-drops-proxies.md).
 
 **What failed.** The first version had no quorum of paused processes, and restarted their clocks like any recovery. The simulator pauses all machines to skip time. Seed 61 then waited for an operator beside a failed minority,
 and in seed 48 the position clocks fell back to the log, so a skew between shards never ended. A paused voter now keeps its clocks.

@@ -53,6 +53,7 @@ public record NodeDirectory(Path root) {
     }
     ClusterLayouts merged =
         stored.map(layouts -> cluster.applyAddresses(layouts.mergeLayouts(known))).orElse(known);
+    requireNoMissedRollback(merged);
     requireKnownGenerations(merged);
     return merged;
   }
@@ -85,6 +86,7 @@ public record NodeDirectory(Path root) {
   }
 
   public void writeLayouts(ClusterLayouts layouts) throws IOException {
+    requireNoMissedRollback(layouts);
     LayoutFile.writeLayouts(root, layouts);
   }
 
@@ -165,6 +167,22 @@ public record NodeDirectory(Path root) {
             "%s is newer than the layout.json beside it; copy that of a running node's data directory"
                 .formatted(path));
       }
+    }
+  }
+
+  /** {@link #deleteOtherGenerations} would delete a generation that a rollback has given up. */
+  private void requireNoMissedRollback(ClusterLayouts layouts) throws IOException {
+    boolean hasMissedRollback =
+        layouts.rollbackCount() > 0
+            && LayoutFile.readLayouts(root, layouts.clusterId())
+                .filter(stored -> stored.rollbackCount() < layouts.rollbackCount())
+                .isPresent();
+    if (hasMissedRollback && !listGenerationPaths().isEmpty()) {
+      throw new IOException(
+          "an earlier release forced a recovery without data directory "
+              + root
+              + ", which may hold the last copy of acknowledged plans: keep it, and start the node"
+              + " with a new one");
     }
   }
 

@@ -22,18 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 final class NodeDirectoryTest {
   @Test
   void refusesLayoutFileThatIsOlderThanItsData(@TempDir Path root) throws Exception {
-    Airspace airspace = new Airspace(AirspaceConfig.DEFAULT);
-    Topology topology =
-        new Topology(
-            List.of(new Topology.Region("east", 0, 0)),
-            List.of(new Topology.Node("east-0", "east", 0, "localhost", 7000, 8000, 9000)));
-    ClusterDirectory cluster =
-        ClusterDirectory.create(
-            root.resolve("cluster"),
-            topology,
-            airspace,
-            ShardMap.createHashed(1, airspace),
-            /* isSecure= */ false);
+    ClusterDirectory cluster = createCluster(root);
     ClusterLayouts outdated = addSuccessor(cluster.getLayouts()).completeChange();
     ClusterLayouts latest = addSuccessor(outdated);
     Layout successor = latest.listLayouts().getLast();
@@ -51,6 +40,43 @@ final class NodeDirectoryTest {
       directory.writeLayouts(layouts);
       assertThat(directory.readLayouts(cluster).createSummary()).isEqualTo(layouts.createSummary());
     }
+  }
+
+  /** With the later layouts, the node would delete the lost generation like a predecessor. */
+  @Test
+  void refusesRollbackThatItsGenerationHasMissed(@TempDir Path root) throws Exception {
+    ClusterDirectory cluster = createCluster(root);
+    ClusterLayouts lost = addSuccessor(cluster.getLayouts()).completeChange();
+    ClusterLayouts rolledBack =
+        new ClusterLayouts(cluster.getClusterId(), cluster.getLayouts().current(), null, Set.of(), 1);
+    NodeDirectory directory = new NodeDirectory(root.resolve("data"));
+    directory.writeLayouts(lost);
+    Path lostPath = Files.createDirectory(directory.getGenerationPath(lost.current()));
+
+    for (ClusterLayouts later : List.of(rolledBack, addSuccessor(rolledBack).completeChange())) {
+      assertThatThrownBy(() -> directory.writeLayouts(later)).hasMessageContaining("last copy");
+      assertThatThrownBy(() -> directory.readLayouts(cluster.withLayouts(later)))
+          .hasMessageContaining("last copy");
+    }
+
+    Files.delete(lostPath);
+    directory.writeLayouts(rolledBack);
+    assertThat(directory.readLayouts(cluster).rollbackCount()).isOne();
+  }
+
+  private static ClusterDirectory createCluster(Path root) throws Exception {
+    Airspace airspace = new Airspace(AirspaceConfig.DEFAULT);
+    Topology topology =
+        new Topology(
+            List.of(new Topology.Region("east", 0, 0)),
+            List.of(new Topology.Node("east-0", "east", 0, "localhost", 7000, 8000, 9000)));
+    return
+        ClusterDirectory.create(
+            root.resolve("cluster"),
+            topology,
+            airspace,
+            ShardMap.createHashed(1, airspace),
+            /* isSecure= */ false);
   }
 
   private static ClusterLayouts addSuccessor(ClusterLayouts layouts) {

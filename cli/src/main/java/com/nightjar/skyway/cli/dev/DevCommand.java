@@ -84,7 +84,9 @@ public final class DevCommand implements Callable<Integer> {
     Airspace airspace = selectAirspace();
     Path directory =
         keptDirectory == null ? Files.createTempDirectory("skyway-dev-") : keptDirectory;
-    ClusterDirectory cluster = prepareCluster(directory.resolve("cluster"), topology, airspace);
+    Path clusterPath = directory.resolve("cluster");
+    boolean isExistingCluster = ClusterDirectory.isInitialized(clusterPath);
+    ClusterDirectory cluster = prepareCluster(clusterPath, topology, airspace);
     Path delaysFile = directory.resolve("link-delays.json");
     RoundTripMatrix.createReference().writeFile(delaysFile);
     LocalCluster nodes =
@@ -98,6 +100,13 @@ public final class DevCommand implements Callable<Integer> {
                 FLUSH_INTERVAL_MICROS,
                 "--warm-up-seconds",
                 "0"));
+    // The start markers would make the nodes wait for their data until the timeout.
+    if (isExistingCluster
+        && topology.nodes().stream().noneMatch(node -> Files.exists(nodes.getDataDirectory(node.name())))) {
+      throw RequestException.createInvalid(
+          "the data directories of the cluster are missing; move them back, or delete %s for a new cluster",
+          cluster.getPath());
+    }
     Runtime.getRuntime()
         .addShutdownHook(new Thread(() -> stopCluster(nodes, directory), "shutdown"));
 

@@ -63,6 +63,15 @@ final class DevCommandTest {
     assertThat(nodes).hasSize(4);
     nodes.forEach(node -> node.onExit().join());
     assertThat(directory.resolve("logs/seattle-0.log")).content().contains("\"stopped\"");
+
+    Files.move(directory.resolve("data"), directory.resolve("moved-data"));
+    Process refused = NodeProcess.createCommand(arguments).redirectErrorStream(true).start();
+    try (BufferedReader output = refused.inputReader()) {
+      assertThat(output.readAllAsString()).contains("delete " + directory.resolve("cluster"));
+      assertThat(refused.waitFor()).isOne();
+    } finally {
+      refused.destroyForcibly();
+    }
   }
 
   /** Returns the kernel's hexadecimal addresses of the sockets that listen in a port range. */

@@ -156,14 +156,15 @@ class Load:
             await self.send_request("dry_run", client, "/v1/plans/check", plan, session)
 
     async def run_operations(self, rate):
-        in_flight = set()
+        in_flight, rate_remainder = set(), 0
         async with asyncio.TaskGroup() as group:
             while not self.is_stopping:
                 start = time.monotonic()
                 await asyncio.sleep(0.02)
                 if time.monotonic() - start > 1:
                     self.history.append_event("recorder_stall", sent=start)
-                for _ in range(min(rate // 50, MAX_OPERATIONS_IN_FLIGHT - len(in_flight))):
+                due_count, rate_remainder = divmod(rate + rate_remainder, 50)
+                for _ in range(min(due_count, MAX_OPERATIONS_IN_FLIGHT - len(in_flight))):
                     task = group.create_task(self.run_operation())
                     in_flight.add(task)
                     task.add_done_callback(in_flight.discard)

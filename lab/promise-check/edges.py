@@ -274,7 +274,7 @@ class EdgeCheck:
         await cluster.stop_nodes(self.nodes)
         cluster.erase_restart_records()
         cluster.start_nodes(survivors)
-        await asyncio.sleep(15)
+        await asyncio.gather(*map(cluster.wait_for_first_health_answer, survivors))
         await expect("health with too few disks", 503, "cluster attest", "/v1/health")
         await expect("read with too few disks", 503, "", "/v1/state")
         await expect("write with too few disks", 503, "", "/v1/plans", create_flight())

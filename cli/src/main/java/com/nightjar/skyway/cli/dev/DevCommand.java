@@ -102,7 +102,8 @@ public final class DevCommand implements Callable<Integer> {
                 "0"));
     // The start markers would make the nodes wait for their data until the timeout.
     if (isExistingCluster
-        && topology.nodes().stream().noneMatch(node -> Files.exists(nodes.getDataDirectory(node.name())))) {
+        && topology.nodes().stream()
+            .noneMatch(node -> Files.exists(nodes.getDataDirectory(node.name())))) {
       throw RequestException.createInvalid(
           "the data directories of the cluster are missing; move them back, or delete %s for a new cluster",
           cluster.getPath());

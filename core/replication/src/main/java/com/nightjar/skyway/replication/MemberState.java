@@ -86,8 +86,8 @@ final class MemberState {
   int absentMask;
 
   /**
-   * See {@link RecoveryReport#proxyMask}. Proxies are never stored. They outlast a pause, but only a
-   * voter reports them, because a paused process may have been superseded.
+   * See {@link RecoveryReport#proxyMask}. Proxies are never stored. They outlast a pause, but only
+   * a voter reports them, because a paused process may have been superseded.
    */
   int proxyMask;
 

@@ -113,7 +113,10 @@ class PauseTest {
     group.runFor(PAUSE_MICROS);
     List<SimulatedMember> waiting = group.members.subList(0, 2);
     requireWaiting(
-        group, waiting, "waiting after a pause: m0; waiting with data: m1", "skyway cluster attest");
+        group,
+        waiting,
+        "waiting after a pause: m0; waiting with data: m1",
+        "skyway cluster attest");
     attestMembers(waiting, OperatorStatement.CurrentDisk::new);
     group.verifyConvergence();
   }

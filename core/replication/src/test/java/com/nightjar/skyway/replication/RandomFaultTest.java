@@ -91,7 +91,8 @@ class RandomFaultTest {
     return runSchedule(group, faults -> faults.applyFaults(25 * SimulatedGroup.SECOND_MICROS));
   }
 
-  private static SimulatedGroup runSchedule(SimulatedGroup group, Consumer<FaultSchedule> applyFaults) {
+  private static SimulatedGroup runSchedule(
+      SimulatedGroup group, Consumer<FaultSchedule> applyFaults) {
     int memberCount = group.members.size();
     group.flushIntervalMicros = memberCount == 12 ? 10_000 : 2_000 + group.random.nextLong(8_000);
     group.network.scaleDelays(group.random.nextDouble(0.01, 3));

@@ -48,7 +48,8 @@ final class NodeDirectoryTest {
     ClusterDirectory cluster = createCluster(root);
     ClusterLayouts lost = addSuccessor(cluster.getLayouts()).completeChange();
     ClusterLayouts rolledBack =
-        new ClusterLayouts(cluster.getClusterId(), cluster.getLayouts().current(), null, Set.of(), 1);
+        new ClusterLayouts(
+            cluster.getClusterId(), cluster.getLayouts().current(), null, Set.of(), 1);
     NodeDirectory directory = new NodeDirectory(root.resolve("data"));
     directory.writeLayouts(lost);
     Path lostPath = Files.createDirectory(directory.getGenerationPath(lost.current()));
@@ -70,13 +71,12 @@ final class NodeDirectoryTest {
         new Topology(
             List.of(new Topology.Region("east", 0, 0)),
             List.of(new Topology.Node("east-0", "east", 0, "localhost", 7000, 8000, 9000)));
-    return
-        ClusterDirectory.create(
-            root.resolve("cluster"),
-            topology,
-            airspace,
-            ShardMap.createHashed(1, airspace),
-            /* isSecure= */ false);
+    return ClusterDirectory.create(
+        root.resolve("cluster"),
+        topology,
+        airspace,
+        ShardMap.createHashed(1, airspace),
+        /* isSecure= */ false);
   }
 
   private static ClusterLayouts addSuccessor(ClusterLayouts layouts) {

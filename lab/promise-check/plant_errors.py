@@ -9,7 +9,7 @@ from functools import partial
 from pathlib import Path
 
 from airspace import format_time
-from amendments import parse_seconds, transform_route
+from amendments import get_attempt_key, parse_seconds, transform_route
 from cells import count_class_members, list_children
 from check import Checker, read_events
 
@@ -35,9 +35,9 @@ def lose_acknowledged_plan(events):
 
 
 def save_refused_plan(events):
-    reference = next(select_events(events, "submit"))["plan"]["reference"]
+    key = get_attempt_key(next(select_events(events, "submit")))
     for event in events:
-        if event["kind"] == "submit" and event["plan"]["reference"] == reference:
+        if event["kind"] == "submit" and get_attempt_key(event) == key:
             event |= {"status": 503, "retry_after": "1", "answer": {"error": {"code": "unavailable", "message": ""}}}
 
 
@@ -66,9 +66,9 @@ def diverge_replica(events):
 
 
 def delay_first_attempts(events):
-    reference = next(select_events(events, "submit"))["plan"]["reference"]
+    key = get_attempt_key(next(select_events(events, "submit")))
     for event in events:
-        if event["kind"] == "submit" and event["plan"]["reference"] == reference:
+        if event["kind"] == "submit" and get_attempt_key(event) == key:
             event["sent"] += 60
 
 
@@ -414,9 +414,10 @@ if __name__ == "__main__":
     path = parser.parse_args().history
     missed_count = 0
     with ProcessPoolExecutor(3) as executor:
-        baseline, *results = executor.map(partial(count_violations, path), [None, *PLANTED_ERRORS])
-    for (plant_error, promise), counts in zip(PLANTED_ERRORS.items(), results, strict=True):
-        is_detected = counts[promise] > baseline[promise]
-        missed_count += not is_detected
-        print("detected" if is_detected else "MISSED", plant_error.__name__, flush=True)
+        results = executor.map(partial(count_violations, path), [None, *PLANTED_ERRORS])
+        baseline = next(results)
+        for (plant_error, promise), counts in zip(PLANTED_ERRORS.items(), results, strict=True):
+            is_detected = counts[promise] > baseline[promise]
+            missed_count += not is_detected
+            print("detected" if is_detected else "MISSED", plant_error.__name__, flush=True)
     sys.exit(missed_count > 0)

@@ -64,3 +64,20 @@ They were in `lab/known-bugs/clients/` at 9e396532.
 | `backdated_closure_ahead_blocks_exit`, `exit_with_earlier_closure_version`, `refiled_larger_closure_blocks_exit`, `withdrawing_closure_blocks_exit` | an exit passes the closure over the aircraft, whatever its history | `AirborneClusterTest.currentPositionPassesClosureOverAircraftAndNoOther` |
 | two `exit_enters_freeze_*` | another freeze with the same window binds | the same test |
 | `overlapping_freezes_block_exit` | each freeze of a plan is passed only if it covers a position | the same test; `AirborneClusterTest.commandStatesLaterPositionOfExitAsCurrent` |
+
+## Under faults
+
+`lab/promise-check` sends rival requests for each version, with duplicate and delayed copies and some with an `as_of` up to 90 s old. Its checker derives each version from the
+request and the manual. Large plans name whole H3 parents, so it evaluates one representative of the cells that no plan distinguishes, and compares the cell counts separately:
+a history takes 9 s. All runs had three secure regions, HTTP/2, a partition, a final kill of all nodes, and no violation.
+
+| shards | other faults | saved plans | amendments (attempts) | large flights, closures |
+|---|---|---|---|---|
+| 2 | kills, pauses, a shard outage; before the two fixes | 4,529 | 694 (2,350) | 56, 22 |
+| 2 | the same and random link failures | 6,112 | 762 (2,406) | 76, 29 |
+| 1 | SIGTERM, a corrupt store, configuration changes | 4,740 | 449 (1,238) | 51, 28 |
+| 2 | an upgrade from 0.1.0, SIGTERM, a killed majority | 5,095 | 486 | not counted |
+
+The checker reports all 53 planted errors in the third history; 11 concern amendments and large plans. The first history passed because the checker followed the manual of that
+time. Requests by hand found [the gap of a diversion](bug-diversion-frees-present-route.md) and [the late shift](bug-stale-amendment-frees-cleared-flight.md), and today's checker
+reports both rules as broken in that history. The load has no coordinates, exits or gRPC.

@@ -46,6 +46,8 @@ Five tests failed, none by a timeout, and one system test needed a second attemp
 | `.ci/lint` | 14 s | 10 s |
 | Static checks, run separately because their copy step had failed | 410 s | 661 s |
 
+A later run, at 57d795b4, passed in 819 s with 12,120 s of CPU. It too was confined to 20 cores, at a load of 33 to 112.
+
 On 32 idle cores, that CPU time needs at least 6.6 minutes, and the longest class with the build up to 11.
 
 ## Changes

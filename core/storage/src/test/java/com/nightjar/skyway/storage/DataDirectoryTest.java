@@ -134,6 +134,20 @@ class DataDirectoryTest {
   }
 
   @Test
+  void opensStoreWhoseRewindWasInterrupted() throws IOException {
+    try (DataDirectory directory = DataDirectory.open(root, IDENTITY)) {
+      int partition = IDENTITY.getFirstPartition();
+      try (DiskPlanStore store = directory.openStore(partition, _ -> {})) {
+        store.advanceThrough(1000);
+      }
+      Files.move(directory.getStoreDirectory(), root.resolve("state/store.rewound"));
+      try (DiskPlanStore store = directory.openStore(partition, _ -> {})) {
+        assertThat(store.getDurableAppendPosition()).isEqualTo(1000);
+      }
+    }
+  }
+
+  @Test
   void identityIsIndependentOfLocale() throws IOException {
     Locale original = Locale.getDefault();
     Locale.setDefault(Locale.forLanguageTag("ar-EG"));

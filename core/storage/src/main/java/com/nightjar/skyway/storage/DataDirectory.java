@@ -148,7 +148,7 @@ public final class DataDirectory implements Closeable {
     // The root may belong to another user, as a mounted volume does.
     DurableFiles.createDirectory(getStateDirectory());
     DurableFiles.restrictDirectory(getStateDirectory());
-completeRewind(getStoreDirectory(partition));
+    completeRewind(getStoreDirectory(partition));
     return DiskPlanStore.open(
         getStoreDirectory(partition),
         identity.createStoreIdentity(partition, format1Fingerprints),
@@ -387,7 +387,7 @@ completeRewind(getStoreDirectory(partition));
     return new IOException("data directory " + root + " " + problem);
   }
 
-/** A forced recovery of 0.3.0 could stop between the two renames that installed a whole copy. */
+  /** A forced recovery of 0.3.0 could stop between the two renames that installed a whole copy. */
   private static void completeRewind(Path storeDirectory) throws IOException {
     Path copyDirectory = storeDirectory.resolveSibling(storeDirectory.getFileName() + ".rewound");
     if (Files.notExists(storeDirectory) && Files.exists(copyDirectory)) {

@@ -4,6 +4,7 @@ import static com.nightjar.skyway.simulator.ScriptedCluster.SECOND_MICROS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.Window;
 import java.util.List;
@@ -65,6 +66,22 @@ final class LaggingNodeTest {
     assertThat(getCounter("snapshot_plans")).isZero();
   }
 
+  /** Each step of one thread is longer than the interval between the other threads' votes. */
+  @ParameterizedTest
+  @CsvSource({"2, 0", "4, 0", "2, 300000", "4, 300000", "4, 1200000"})
+  void busyThreadCatchesUpAfterStall(int threadCount, long stallMicros) {
+    startCluster(1, 4, threadCount);
+    sendPlans(1);
+    List<SimulatedThread> threads = node.getProcess().listThreads();
+    SimulatedThread busyThread = threads.get(threads.size() - 2);
+    busyThread.repeatTask(1, () -> busyThread.stallFor(4 * PLAN_INTERVAL_MICROS));
+
+    busyThread.stallFor(stallMicros);
+    script.loop.runFor(4 * SECOND_MICROS);
+
+    assertThat(measureLagMicros()).isLessThan(100_000);
+  }
+
   @Test
   void catchesUpWithPlansThatCrossShards() {
     startCluster(2, 2, 2);
@@ -110,6 +127,12 @@ final class LaggingNodeTest {
   private void runWithCostFactor(long factor, long durationMicros) {
     node.getProcess().setCpuCostFactor(factor);
     script.loop.runFor(durationMicros);
+  }
+
+  /** Returns how far the node's applied position is behind that of a peer. */
+  private long measureLagMicros() {
+    return Positions.getMicros(script.getNode(0, 1).getProcess().getStatus().through())
+        - Positions.getMicros(node.getProcess().getStatus().through());
   }
 
   private long countExtraWork() {

@@ -3,6 +3,7 @@ package com.nightjar.skyway.replica.worker;
 import com.nightjar.skyway.replica.message.ConditionalVote;
 import com.nightjar.skyway.replica.message.PartitionMessage;
 import com.nightjar.skyway.replica.message.PeerMessage;
+import com.nightjar.skyway.replica.message.StreamEvent;
 import com.nightjar.skyway.replica.message.Vote;
 import com.nightjar.skyway.replica.message.WorkerMessage;
 import java.util.ArrayList;
@@ -64,6 +65,15 @@ public final class WorkerInbox {
   /** The posting time of the first events that the last step left, or {@link #NO_EVENTS}. */
   private volatile long nextEventsMicros = NO_EVENTS;
 
+  /** The local votes of the current step, which follow its events. */
+  private final List<WorkerMessage> stepVotes = new ArrayList<>();
+
+  /** The highest position of a delivered entry. */
+  private long maxEntryPosition = Long.MIN_VALUE;
+
+  /** The time since which the backlog has waited for votes, or {@link Long#MAX_VALUE}. */
+  private long voteWaitStartMicros = Long.MAX_VALUE;
+
   private WorkerInbox(
       int nodeIndex,
       List<WorkerInbox> nodeInboxes,
@@ -110,10 +120,15 @@ public final class WorkerInbox {
 
   /** Passes the input of one step to {@code handler}. */
   public void deliverMessages(Consumer<WorkerMessage> handler) {
-    deliverStreamMessages(handler);
+    boolean hasAwaitedVote = false;
     for (int remainingCount = localVoteQueue.size(); remainingCount > 0; remainingCount--) {
-      handler.accept(localVoteQueue.remove());
+      WorkerMessage votes = localVoteQueue.remove();
+      hasAwaitedVote = hasAwaitedVote || containsAwaitedVote(votes);
+      stepVotes.add(votes);
     }
+    deliverStreamMessages(handler, hasAwaitedVote);
+    stepVotes.forEach(handler);
+    stepVotes.clear();
     if (!controlQueue.isEmpty()) {
       deliverControlMessages(handler);
     }
@@ -158,11 +173,41 @@ public final class WorkerInbox {
     }
   }
 
-  private void deliverStreamMessages(Consumer<WorkerMessage> handler) {
+  /**
+   * Returns whether {@code message} may decide an attempt whose entry was delivered. Such votes end
+   * unless more events are delivered. Requests, and the votes of a worker that is ahead, do not.
+   */
+  private boolean containsAwaitedVote(WorkerMessage message) {
+    for (PeerMessage content : ((WorkerMessage.PeerBatch) message).messages()) {
+      if (content instanceof PeerMessage.ForPartition(_, Vote vote)
+          && !vote.isRequest()
+          && (vote.isFinal() || vote.verdict() != null)
+          && vote.key().position() <= maxEntryPosition) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void recordEntries(WorkerMessage.StreamEvents batch) {
+    for (StreamEvent event : batch.events()) {
+      if (event instanceof StreamEvent.EntrySeen entry) {
+        maxEntryPosition = Math.max(maxEntryPosition, entry.position());
+      }
+    }
+  }
+
+  private void deliverStreamMessages(Consumer<WorkerMessage> handler, boolean hasAwaitedVote) {
     long startMicros = monotonicClock.getAsLong();
     // Each link of a chain of votes takes a step, so a backlog waits until the chains have ended.
     long minPostedMicros =
-        localVoteQueue.isEmpty() ? Long.MIN_VALUE : startMicros - MIN_BACKLOG_MICROS;
+        hasAwaitedVote ? startMicros - MIN_BACKLOG_MICROS : Long.MIN_VALUE;
+    // The backlog grew during that wait. The batch limit excludes this growth, or a thread with long
+    // steps would process a backlog more slowly than live events.
+    long waitStartMicros = Math.min(voteWaitStartMicros, startMicros);
+    long waitMicros = Math.min(startMicros - waitStartMicros, MAX_INPUT_MICROS);
+    long minCountedMicros = waitMicros == 0 ? Long.MIN_VALUE : nextEventsMicros + waitMicros;
+    voteWaitStartMicros = Long.MAX_VALUE;
     int eventBatchCount = 0;
     for (int count = 0; count < MAX_MESSAGES_PER_STEP; count++) {
       WorkerMessage message = streamQueue.peek();
@@ -172,13 +217,19 @@ public final class WorkerInbox {
         }
         return;
       }
-      if (message instanceof WorkerMessage.StreamEvents events
-          && (eventBatchCount++ == MAX_EVENT_BATCHES_PER_STEP
-              || events.postedMicros() < minPostedMicros
+      if (message instanceof WorkerMessage.StreamEvents events) {
+        boolean mustAwaitVotes = events.postedMicros() < minPostedMicros;
+        if (mustAwaitVotes) {
+          voteWaitStartMicros = waitStartMicros;
+        }
+        if (mustAwaitVotes
+              || (events.postedMicros() >= minCountedMicros && eventBatchCount++ == MAX_EVENT_BATCHES_PER_STEP)
               || exceedsSkew(events.postedMicros())
-              || monotonicClock.getAsLong() - startMicros > MAX_INPUT_MICROS)) {
+              || monotonicClock.getAsLong() - startMicros > MAX_INPUT_MICROS) {
         nextEventsMicros = events.postedMicros();
         return;
+      }
+      recordEntries(events);
       }
       handler.accept(streamQueue.remove());
     }

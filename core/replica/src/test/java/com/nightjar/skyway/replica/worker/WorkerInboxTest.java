@@ -1,0 +1,81 @@
+package com.nightjar.skyway.replica.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.nightjar.skyway.model.EncodedPlan;
+import com.nightjar.skyway.model.Evidence;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Verdict;
+import com.nightjar.skyway.replica.message.AttemptKey;
+import com.nightjar.skyway.replica.message.EntryPayload;
+import com.nightjar.skyway.replica.message.PeerMessage;
+import com.nightjar.skyway.replica.message.StreamEvent;
+import com.nightjar.skyway.replica.message.Vote;
+import com.nightjar.skyway.replica.message.WorkerMessage;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class WorkerInboxTest {
+  private static final PlanId PLAN_ID = new PlanId(1, 2, 3);
+
+  private long nowMicros;
+  private final List<WorkerInbox> inboxes =
+      WorkerInbox.createInboxes(0, 2, () -> nowMicros, ArrayDeque::new);
+  private final WorkerInbox inbox = inboxes.getFirst();
+
+  @ParameterizedTest
+  @CsvSource({"1, true, false, 0", "2, true, false, 1", "1, true, true, 1", "1, false, false, 1"})
+  void delaysBacklogOnlyForVerdictOnDeliveredEntry(
+      long votePosition, boolean hasVerdict, boolean isRequest, long expectedBatchCount) {
+    postEntry(inbox, 1);
+    assertThat(deliverEventBatches(inbox)).isOne();
+    postEntry(inbox, 2);
+    nowMicros += WorkerInbox.MIN_BACKLOG_MICROS + 1;
+    AttemptKey key = new AttemptKey(votePosition, PLAN_ID);
+    Verdict verdict = hasVerdict ? Verdict.ADMITTED : null;
+    Vote vote = new Vote(1, key, 0, true, false, false, verdict, Evidence.EMPTY, isRequest);
+    inbox.postMessage(
+        new WorkerMessage.PeerBatch(0, true, List.of(new PeerMessage.ForPartition(0, vote))));
+
+    assertThat(deliverEventBatches(inbox)).isEqualTo(expectedBatchCount);
+    assertThat(deliverEventBatches(inbox)).isEqualTo(1 - expectedBatchCount);
+  }
+
+  @Test
+  void delaysEventsAboveMaxSkewUntilOtherWorkerAdvances() {
+    WorkerInbox otherInbox = inboxes.getLast();
+    for (int position = 0; position <= WorkerInbox.MAX_EVENT_BATCHES_PER_STEP; position++) {
+      postEntry(otherInbox, position);
+    }
+    assertThat(deliverEventBatches(otherInbox)).isEqualTo(WorkerInbox.MAX_EVENT_BATCHES_PER_STEP);
+    nowMicros += WorkerInbox.MAX_SKEW_MICROS;
+    postEntry(inbox, 100);
+    nowMicros++;
+    postEntry(inbox, 101);
+
+    assertThat(deliverEventBatches(inbox)).isOne();
+    assertThat(inbox.hasDeliverableMessage()).isFalse();
+    assertThat(deliverEventBatches(otherInbox)).isOne();
+    assertThat(inbox.hasDeliverableMessage()).isTrue();
+    assertThat(deliverEventBatches(inbox)).isOne();
+  }
+
+  private void postEntry(WorkerInbox receiver, long position) {
+    EntryPayload payload =
+        new EntryPayload(new EncodedPlan(PLAN_ID, new byte[0]), new int[0], new int[0]);
+    receiver.postMessage(
+        new WorkerMessage.StreamEvents(
+            0, List.of(new StreamEvent.EntrySeen(position, position, payload)), nowMicros));
+  }
+
+  /** Runs one step, and returns its count of event batches. */
+  private static long deliverEventBatches(WorkerInbox source) {
+    List<WorkerMessage> messages = new ArrayList<>();
+    source.deliverMessages(messages::add);
+    return messages.stream().filter(WorkerMessage.StreamEvents.class::isInstance).count();
+  }
+}

@@ -200,9 +200,9 @@ public final class WorkerInbox {
   private void deliverStreamMessages(Consumer<WorkerMessage> handler, boolean hasAwaitedVote) {
     long startMicros = monotonicClock.getAsLong();
     // Each link of a chain of votes takes a step, so a backlog waits until the chains have ended.
-    long minPostedMicros =
-        hasAwaitedVote ? startMicros - MIN_BACKLOG_MICROS : Long.MIN_VALUE;
-    // The backlog grew during that wait. The batch limit excludes this growth, or a thread with long
+    long minPostedMicros = hasAwaitedVote ? startMicros - MIN_BACKLOG_MICROS : Long.MIN_VALUE;
+    // The backlog grew during that wait. The batch limit excludes this growth, or a thread with
+    // long
     // steps would process a backlog more slowly than live events.
     long waitStartMicros = Math.min(voteWaitStartMicros, startMicros);
     long waitMicros = Math.min(startMicros - waitStartMicros, MAX_INPUT_MICROS);
@@ -223,13 +223,14 @@ public final class WorkerInbox {
           voteWaitStartMicros = waitStartMicros;
         }
         if (mustAwaitVotes
-              || (events.postedMicros() >= minCountedMicros && eventBatchCount++ == MAX_EVENT_BATCHES_PER_STEP)
-              || exceedsSkew(events.postedMicros())
-              || monotonicClock.getAsLong() - startMicros > MAX_INPUT_MICROS) {
-        nextEventsMicros = events.postedMicros();
-        return;
-      }
-      recordEntries(events);
+            || (events.postedMicros() >= minCountedMicros
+                && eventBatchCount++ == MAX_EVENT_BATCHES_PER_STEP)
+            || exceedsSkew(events.postedMicros())
+            || monotonicClock.getAsLong() - startMicros > MAX_INPUT_MICROS) {
+          nextEventsMicros = events.postedMicros();
+          return;
+        }
+        recordEntries(events);
       }
       handler.accept(streamQueue.remove());
     }

@@ -42,3 +42,6 @@ So the tests do not show that `through` is needed while clocks step; that is arg
 
 In the first recorded run, a withdrawal just after its deadline got 503, with a message that blamed the majority. The status is right, since an earlier attempt may be undecided.
 The message now says that, and the checker accepts this 503 from 1 s before the deadline, as it does the 400.
+
+An independent review found that exemption too wide: every recorded withdrawal is within 0.1 s of its deadline, so it covered any 503. And on a healthy cluster, 5 of 100 withdrawals
+in the last 80 ms still blamed the majority, because their position would have passed the deadline before the clock did. That refusal now names the deadline too, and the checker accepts no other.

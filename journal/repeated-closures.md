@@ -33,7 +33,7 @@ An extension keeps the earlier start. Moving it, as the command did, would open 
 A window inside another is no repetition, so reopening today's closure does not lift next week's. Two declarations that together exceed 15 minutes stay two, and are cancelled together.
 
 **A wrong guess.** We expected `as_of` alone to order a request and a reopening. `closesSameWindowAgainAfterEachReopening` failed: a closure just after its client's own cancellation counted as
-delayed, and left the area open. A node's reported time is up to 100 ms old. A request now also follows every plan of its session.
+delayed, and left the area open. A node's reported time is up to 100 ms old. A request then also followed every plan of its session, which [was wrong too](bug-repeated-closure-undoes-change.md).
 
 Cost: two reads before the freeze is filed, and two after. Over HTTP, the median of 30 was 249 ms for a closure and 260 ms for an extension, against 50 ms for a plain freeze.
 `close-area --withdraw` took 2.1, 2.6 and 7.9 s for 14, 16,859 and 352,281 cells. These are single runs of three regions and two shards on three cores of a heavily loaded machine.

@@ -475,7 +475,8 @@ class Checker:
                     if get_attempt_key(event).endswith(PENDING_TARGET_SUFFIX):
                         # Its target may be unknown, or in flight only on the other side.
                         continue
-                    if event["status"] == 503 and self.is_late_request(event):
+                    is_expired = event["status"] == 503 and "filing deadline" in str(event["answer"])
+                    if is_expired and self.is_late_request(event):
                         # It gets 400 only once no earlier attempt can be decided.
                         continue
                     is_judged = start + FAILOVER_SECONDS < event["sent"] < end - FAILOVER_SECONDS

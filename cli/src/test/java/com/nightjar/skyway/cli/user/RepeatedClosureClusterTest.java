@@ -19,11 +19,15 @@ import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Reservation;
+import com.nightjar.skyway.model.WeeklySchedule;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.server.grpc.v1.SkywayProto;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.DayOfWeek;
 import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -226,6 +230,83 @@ class RepeatedClosureClusterTest {
       assertThat(answer.active()).isTrue();
       clients.cancelPlan(answer.id());
     }
+  }
+
+  @Test
+  void repeatedCancellationKeepsClosureThatFollowedTheReopening() throws IOException {
+    PlanId firstId = getClient().closeArea(createClosure(0, 3600)).id();
+    CommandResult reopening = reopenArea(firstId);
+    PlanId secondId = getClient().closeArea(createClosure(0, 3600)).id();
+
+    CommandResult repetition = reopenArea(firstId);
+
+    assertThat(listFreezes()).extracting(ListedPlan::id).containsExactly(secondId);
+    assertThat(repetition).isEqualTo(reopening);
+  }
+
+  @Test
+  void resendWithSessionAboveTheReopeningSavesNothing() throws Exception {
+    Instant asOf = Instant.now().minusSeconds(10);
+    PlanAnswer closure = sendClosure(createClosure(0, 3600), asOf, 0);
+    clients.cancelPlan(closure.id());
+    String session = getClient().readPlan(closure.id()).appliedSet().through();
+
+    try (GrpcTestClient grpc = new GrpcTestClient(cluster, 3, cluster.signToken("authority"))) {
+      SkywayProto.GetPlanRequest read =
+          SkywayProto.GetPlanRequest.newBuilder()
+              .setId(closure.id().toString())
+              .setSession(session)
+              .build();
+      SkywayProto.CloseAreaRequest.Builder resend =
+          SkywayProto.CloseAreaRequest.newBuilder()
+              .setPlan(grpc.stub.getPlan(read).getPlan())
+              .setSession(session);
+      resend.getAsOfBuilder().setSeconds(asOf.getEpochSecond());
+
+      assertThat(grpc.stub.closeArea(resend.build()).getVerdict().getId())
+          .isEqualTo(closure.id().toString());
+    }
+    assertThat(listFreezes()).isEmpty();
+  }
+
+  @Test
+  void delayedRequestDoesNotExtendShortenedClosure() throws IOException {
+    Instant asOf = Instant.now().minusSeconds(10);
+    PlanId longId = sendClosure(createClosure(0, 7200), asOf, 0).id();
+    PlanId shortId = clients.submitPlan(createClosure(0, 3600)).id();
+    reopenArea(longId);
+
+    assertThat(sendClosure(createClosure(0, 7200), asOf, 0).active()).isFalse();
+    assertThat(listFreezes()).extracting(ListedPlan::id).containsExactly(shortId);
+  }
+
+  @Test
+  void closesAreaImmediatelyAfterAnotherClientsReopening() throws IOException {
+    try (SkywayClient other = SkywayClient.connect(cluster.createConfig("authority", 0))) {
+      for (int count = 0; count < 10; count++) {
+        PlanAnswer answer = other.closeArea(createClosure(0, 3600 + count));
+        assertThat(answer.active()).isTrue();
+        clients.cancelPlan(answer.id());
+      }
+    }
+  }
+
+  @Test
+  void answersClosureWhoseScheduleCoversNoSlot() {
+    DayOfWeek laterDay = LocalDate.now(ZoneOffset.UTC).getDayOfWeek().plus(3);
+    WeeklySchedule schedule =
+        WeeklySchedule.of("UTC", List.of(new WeeklySchedule.Period(laterDay, 0, 60)));
+    Constraint.Terms terms =
+        new Constraint.Terms(Window.ofSeconds(nowSeconds, nowSeconds + 3600), schedule, "");
+    Plan closure =
+        createClosure(0, 3600)
+            .withEffects(
+                List.of(),
+                List.of(new Constraint.Freeze(terms, cells, Constraint.Freeze.ALL_LAYERS)),
+                List.of());
+
+    assertThat(sendClosure(closure, Instant.now(), 0).id())
+        .isEqualTo(getClient().computePlanId(closure));
   }
 
   @Test

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The limits on the airspace of one plan. Every count depends on the durations of windows and not
  * on their starts, so no shift changes it. An unaligned window overlaps at most one more slot or
- * period than it counts.
+ * period than it counts, except in {@link #requireExactTripleLimit}, which binds no shift.
  */
 public final class PlanSize {
   public static final int MAX_TRIPLE_COUNT = 1_000_000;
@@ -80,6 +80,32 @@ public final class PlanSize {
         : RequestException.createLimitExceeded(
             "the plan has %d index entries, more than the limit of %d; reduce its area, its duration or its number of reservations",
             entryCount, MAX_INDEX_ENTRY_COUNT);
+  }
+
+  /** Raises {@link RequestException} if the overlapped slots exceed the triple limit. */
+  static void requireExactTripleLimit(List<Reservation> reservations, Airspace airspace) {
+    double maxTripleCount = 0;
+    for (Reservation reservation : reservations) {
+      maxTripleCount +=
+          (double) countOverlappedSlots(reservation.window(), airspace)
+              * reservation.cells().size()
+              * Long.bitCount(reservation.layerMask());
+    }
+    if (maxTripleCount <= MAX_TRIPLE_COUNT) {
+      return;
+    }
+    long[] tripleCount = {0};
+    ReservedIntervals.visitIntervals(
+        reservations,
+        airspace,
+        (_, _, window) -> tripleCount[0] += countOverlappedSlots(window, airspace));
+    if (tripleCount[0] > MAX_TRIPLE_COUNT) {
+      throw createTripleLimitError();
+    }
+  }
+
+  private static long countOverlappedSlots(Window window, Airspace airspace) {
+    return airspace.getEndSlot(window) - airspace.getStartSlot(window);
   }
 
   public static boolean exceedsCellLimit(List<Reservation> reservations) {

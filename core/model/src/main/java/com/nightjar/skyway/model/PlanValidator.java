@@ -74,6 +74,10 @@ public final class PlanValidator {
       validateConstraint(constraint, airspace);
     }
     PlanSize.requireLimits(Amendment.listRoute(plan), plan.constraints(), airspace);
+    if (!(plan.options().amendment() instanceof Amendment request)
+        || (request.shiftSeconds() == null && request.releaseAfterNanos() == null)) {
+      PlanSize.requireExactTripleLimit(plan.reservations(), airspace);
+    }
     if (plan.options().exit() instanceof FreezeExit exit) {
       for (FreezeExit.Position position : exit.listPositions()) {
         validateCell("exit.cell", position.cell(), airspace.getCellResolution());

@@ -104,10 +104,23 @@ class PlanValidatorTest {
         1_000_000,
         count ->
             createPlan(
-                new Reservation(
-                    createCompactArea(10_000), 1, createWindow(0, 100).shiftWindow(shiftNanos)),
-                new Reservation(
-                    getCells(0), 1, createWindow(0, count - 999_900).shiftWindow(shiftNanos))));
+                    new Reservation(
+                        createCompactArea(10_000), 1, createWindow(0, 100).shiftWindow(shiftNanos)),
+                    new Reservation(
+                        getCells(0), 1, createWindow(0, count - 999_900).shiftWindow(shiftNanos)))
+                .withOptions(
+                    Plan.Options.DEFAULT.withAmendment(
+                        new Amendment(0, shiftSeconds, null, false, List.of()))));
+  }
+
+  @Test
+  void countsEverySlotThatANewFlightOverlaps() {
+    Plan plan =
+        createPlan(
+            new Reservation(createCompactArea(10_000), 1, createWindow(0, 100).shiftWindow(1)));
+
+    assertThatThrownBy(() -> PlanValidator.validatePlan(plan, AIRSPACE))
+        .hasMessageContaining("limit of 1000000");
   }
 
   @Test

@@ -142,7 +142,7 @@ final class PendingSubmissions {
     }
     if (plan.openProposals.isEmpty() && !gate.mayAwaitLinks(plan)) {
       counters.incrementCounter(Counter.REFUSED_PLANS);
-      failPlan(plan, SubmissionGate.createUnavailableError());
+      failPlan(plan, gate.createSequencerRefusal(plan));
     } else {
       ProposalRetrier.scheduleRetryAfterRefusal(plan);
       scanAllUntilMicros = health.getMonotonicMicros() + ProposalRetrier.RETRY_INTERVAL_MICROS;

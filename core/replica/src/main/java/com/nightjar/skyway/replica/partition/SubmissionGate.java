@@ -30,6 +30,8 @@ final class SubmissionGate {
 
   private static final long MAX_LINK_WAIT_MICROS = 1_500_000;
 
+  private static final long MAX_STAMP_LEAD_MICROS = 1_000_000;
+
   private final ShardMap shardMap;
   private final EngineReader engine;
   private final QuotaCheck quotas;
@@ -138,6 +140,18 @@ final class SubmissionGate {
 
   void releasePlan() {
     waitingCount--;
+  }
+
+  /**
+   * A position lies ahead of the clock, so the sequencer refuses a plan just before its deadline.
+   */
+  RequestException createSequencerRefusal(PendingPlan plan) {
+    return health.isHealthy()
+            && health.isExpired(plan.submit.expiryMicros() - MAX_STAMP_LEAD_MICROS)
+        ? new RequestException(
+            ErrorCode.UNAVAILABLE,
+            "the plan got no position before its filing deadline; this attempt is not saved")
+        : createUnavailableError();
   }
 
   static RequestException createUnavailableError() {

@@ -37,6 +37,9 @@ final class ClosureFiling {
   /** A plan gets no position later than this after the read on which it rests. */
   private static final long MAX_READ_AGE_MICROS = 5_000_000;
 
+  /** How far a client's estimate of the service time may lie behind the positions. */
+  private static final long MAX_AS_OF_ERROR_MICROS = 2_000_000;
+
   private final Airspace airspace;
   private final ReplicaCalls replica;
   private final PlanService plans;
@@ -51,7 +54,7 @@ final class ClosureFiling {
   private long position;
   private long readStartPosition;
   private int retryCount;
-  private boolean hasSavedPlan;
+  private @Nullable PlanId lastSavedId;
   private @Nullable PlanAnswer outcome;
 
   /** {@code request} is a valid plan with only a freeze, which the caller may file. */
@@ -77,11 +80,16 @@ final class ClosureFiling {
     // Positions may lead or lag the service time, so only the age of the request carries over.
     long ageMicros = TimeUnit.NANOSECONDS.toMicros(replica.getTimeNanos() - asOfNanos);
     readStartPosition = replica.getClockPosition();
-    // That is exact only to about 100 ms, so a request also follows every plan of its session.
+    long sentPosition =
+        readStartPosition
+            - Positions.createPosition(
+                Math.clamp(ageMicros, 0, Positions.getMicros(readStartPosition)), 0);
+    // A request follows the plans of its session, but a resend's session also covers later ones.
     asOfPosition =
-        Math.max(
+        Math.clamp(
             context.session(),
-            readStartPosition - Positions.createPosition(Math.max(0, ageMicros), 0));
+            sentPosition,
+            sentPosition + Positions.createPosition(MAX_AS_OF_ERROR_MICROS, 0));
   }
 
   /** Yields the closure's plan, which is inactive if it was reopened after the request was made. */
@@ -112,8 +120,11 @@ final class ClosureFiling {
       return readOutcome(
           targets.getFirst().id(), targets.getFirst().position(), /* wasActive= */ true);
     }
+    boolean isOpen = repeated.stream().noneMatch(Version::isActive);
+    boolean isCovered = targets.stream().anyMatch(target -> coversRequest(target.window()));
     for (Version version : repeated) {
-      if (repeated.stream().noneMatch(Version::isActive)
+      // A shorter version that remains must not be extended over the reopened slots.
+      if ((isOpen || (!isCovered && coversRequest(version.window())))
           && version.replacement() instanceof Replacement reopening
           && reopening.position() > asOfPosition) {
         return readOutcome(version.id(), reopening.position(), /* wasActive= */ false);
@@ -161,7 +172,10 @@ final class ClosureFiling {
             context.withSession(position), plan, WAIT_MILLIS, until, Function.identity());
     replica.flushRequests();
     return submission.thenCompose(verdict -> {
-      hasSavedPlan = true;
+      // The listing omits a freeze whose schedule covers no recent slot of its window.
+      boolean isUnlisted =
+          verdict.id().equals(lastSavedId) && Boolean.TRUE.equals(verdict.active());
+      lastSavedId = verdict.id();
       if (!(verdict.position() instanceof String text)
           || context.getRemainingMillis(WAIT_MILLIS) == 0) {
         throw new RequestException(
@@ -176,7 +190,7 @@ final class ClosureFiling {
       }
       boolean hasLostRace =
           verdict.conflict() instanceof ConflictAnswer conflict && conflict.target() != null;
-      return verdict.status() == PlanStatus.ADMITTED || hasLostRace
+      return (verdict.status() == PlanStatus.ADMITTED && !isUnlisted) || hasLostRace
           ? CompletableFuture.completedFuture(true)
           : readOutcome(verdict.id(), position, /* wasActive= */ false);
     });
@@ -196,6 +210,6 @@ final class ClosureFiling {
   }
 
   private PlanAnswer throwFailure(Throwable failure) {
-    throw Failures.getWriteFailure(failure, hasSavedPlan);
+    throw Failures.getWriteFailure(failure, lastSavedId != null);
   }
 }

@@ -102,8 +102,12 @@ public final class ClosureService {
       return getClosure(context, last.id());
     }
     Window window = last.window();
+    // A freeze that follows the reopening is another closure.
+    long reopeningPosition =
+        last.replacement() instanceof Replacement reopening ? reopening.position() : Long.MAX_VALUE;
     List<PlanId> activeIds =
         versions.stream()
+            .filter(version -> version.position() < reopeningPosition)
             .filter(version ->
                 version.isActive() && (version.isDeclaration() || version.isConcurrentWith(window)))
             .map(Version::id)

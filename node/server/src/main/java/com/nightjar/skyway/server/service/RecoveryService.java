@@ -29,7 +29,7 @@ public final class RecoveryService {
         recovery.hasAllVotes(),
         recovery.hasRun(),
         recovery.suspendedMembers(),
-        Instant.EPOCH.plus(status.serviceMicros(), ChronoUnit.MICROS),
+        Instant.EPOCH.plus(replica.getServiceMicros(), ChronoUnit.MICROS),
         replica.getTimeAgreement().isDisputed() ? true : null,
         TimeUnit.MICROSECONDS.toSeconds(status.clockLagMicros()),
         status.recoveryDetail(),

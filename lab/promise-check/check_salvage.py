@@ -1,5 +1,6 @@
 """Compares a salvage's report and its successor's plans with what the clients saw. Each check yields violations."""
 
+import bisect
 from collections.abc import Iterator, Mapping, Sequence
 
 from airspace import CORRIDORS_BY_CELL, NETWORK_BY_CORRIDOR, NETWORKS
@@ -11,11 +12,14 @@ UNKNOWN_STATUSES = (0, 504)
 
 
 def get_partition(name: str, shard_map: Json) -> int:
-    """Returns the partition of a cell or corridor in a hashed shard_map."""
+    """Returns the partition of a cell or corridor in shard_map."""
     if name in CORRIDORS_BY_CELL:
         zone = int(name, 16) >> 27 & (1 << 25) - 1
     else:
         zone = shard_map["network_zones"][list(NETWORKS).index(NETWORK_BY_CORRIDOR[name])]
+    if shard_map["first_zones"]:
+        index = bisect.bisect(shard_map["first_zones"], zone)
+        return shard_map["range_partitions"][index] if shard_map["range_partitions"] else index
     return ((zone >> 6) * 0x9E3779B97F4A7C15 % (1 << 64) >> 32) % len(shard_map["partition_shards"])
 
 

@@ -211,6 +211,8 @@ class SalvageRun:
         if hash_files(self.input_directory) != input_hashes:
             yield "an input has changed"
         cluster.use_successor("restored")
+        if cluster.has_proxies:
+            cluster.heal_links()
         topology = json.loads((cluster.cluster_directory / "topology.json").read_text())
         cluster.start_nodes(*(node["name"] for node in topology["nodes"]))
 
@@ -286,7 +288,7 @@ class SalvageRun:
         yield from self.check_zones(report, entries, is_released=False)
         yield from self.resend_plans(entries)
         if report["has_damaged_zones"]:
-            cluster.run_command("config", "release-zones")
+            cluster.run_command("config", "release-zones", "--no-session")
         entries = self.list_entries()
         (cluster.directory / "entries.json").write_text(json.dumps(entries))
         yield from (f"after the resends, {violation}" for violation in check_history(report, entries))

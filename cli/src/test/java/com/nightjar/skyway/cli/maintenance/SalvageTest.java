@@ -103,6 +103,28 @@ final class SalvageTest {
   }
 
   @Test
+void refusesResendOfLostFlightWhoseAmendmentIsKept() throws Exception {
+ClusterDirectory source = createCluster(1, 2);
+Plan lost = createFlight("flight", 1, findCell(source, 1));
+Plan route = createFlight("flight", 1, findCell(source, 0));
+SubmitAnswer amendment;
+try (TestCluster cluster = new TestCluster(directory, "")) {
+amendment = cluster.client.submitPlan(route.withEffects(route.reservations(), List.of(), List.of(cluster.client.submitPlan(lost).id())));
+}
+Directories.deleteTree(directory.resolve("data/r0-1"));
+runSalvage(0, "--lost=r0-1");
+
+try (TestCluster successor = new TestCluster(restoreCluster(), "")) {
+String clusterOption = "--cluster=" + successor.cluster.getPath();
+Path lostFile = Files.write(directory.resolve("lost.json"), PlanWriter.DEFAULT.formatPlan(lost));
+assertThat(runCommand(1, "submit", lostFile, clusterOption, "--no-session", "--resent")).contains("kept a plan that replaces it");
+runCommand(0, "config", "release-zones", clusterOption, "--no-session");
+assertThatThrownBy(() -> successor.client.submitPlan(lost)).hasMessageContaining("kept a plan that replaces it");
+assertThat(takeVerdict(successor.client, Positions.formatPosition(Positions.ORIGIN)).position()).isEqualTo(amendment.position());
+}
+}
+
+@Test
   void oldNodeExitsPermanentlyOnceItHearsSuccessor() throws Exception {
     createCluster(3, 1);
     LocalCluster oldNodes;

@@ -1,5 +1,7 @@
 package com.nightjar.skyway.model;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Collections;
@@ -49,6 +51,7 @@ public final class Configuration {
 
   private final List<Version> versions;
   private final DamagedZones damagedZones;
+ private final Set<PlanId> replacedLostIds = new HashSet<>();
   private final Map<String, OperatorSettings> settingsByOperator = new LinkedHashMap<>();
 
   /** Computed at its first use. Threads that race compute equal values. */
@@ -68,7 +71,7 @@ public final class Configuration {
       }
       if (version.edit() instanceof OperatorSettings settings) {
         settingsByOperator.put(settings.operator(), settings);
-      }
+      } else if (version.edit() instanceof DamagedZones damage) { replacedLostIds.addAll(damage.replacedPlans()); }
     }
     settingsByOperator
         .values()
@@ -123,6 +126,9 @@ public final class Configuration {
   public DamagedZones getDamagedZones() {
     return damagedZones;
   }
+
+/** Returns whether any version has {@code id} among its {@link DamagedZones#replacedPlans}. */
+public boolean isLostAndReplaced(PlanId id) { return replacedLostIds.contains(id); }
 
   /** Returns the settings of {@code operator}, or null if it has the defaults. */
   public @Nullable OperatorSettings findOperatorSettings(String operator) {

@@ -13,10 +13,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param partitionSets whole partitions of the salvaged clusters
  * @param zones further zones, in rising order
+ * @param replacedPlans lost plans of which a later version is kept. They are never filed again, also after a release
  */
-public record DamagedZones(List<PartitionSet> partitionSets, List<Integer> zones)
-    implements ConfigurationEdit {
-  public static final DamagedZones NONE = new DamagedZones(List.of(), List.of());
+public record DamagedZones(List<PartitionSet> partitionSets, List<Integer> zones, List<PlanId> replacedPlans) implements ConfigurationEdit {
+  public static final DamagedZones NONE = new DamagedZones(List.of(), List.of(), List.of());
+
+  /** It keeps the change below the size limit of a request. */
+  public static final int MAX_REPLACED_PLAN_COUNT = 10_000;
 
   /** The zones that {@code shardMap} assigns to one of {@code partitions}. */
   public record PartitionSet(ShardMap shardMap, List<Integer> partitions) {
@@ -47,13 +50,14 @@ public record DamagedZones(List<PartitionSet> partitionSets, List<Integer> zones
   }
 
   /** An omitted list is empty. */
-  public DamagedZones(@Nullable List<PartitionSet> partitionSets, @Nullable List<Integer> zones) {
+  public DamagedZones(@Nullable List<PartitionSet> partitionSets, @Nullable List<Integer> zones, @Nullable List<PlanId> replacedPlans) {
     this.partitionSets = partitionSets == null ? List.of() : List.copyOf(partitionSets);
     this.zones = zones == null ? List.of() : List.copyOf(new TreeSet<>(zones));
+ this.replacedPlans = replacedPlans == null ? List.of() : List.copyOf(replacedPlans);
   }
 
   static DamagedZones readFrom(BinaryReader reader) {
-    return new DamagedZones(reader.readList(PartitionSet::readFrom), readIntegers(reader));
+    return new DamagedZones(reader.readList(PartitionSet::readFrom), readIntegers(reader), reader.readList(PlanId::readFrom));
   }
 
   public boolean containsZone(int zone) {
@@ -62,15 +66,17 @@ public record DamagedZones(List<PartitionSet> partitionSets, List<Integer> zones
             .anyMatch(set -> set.partitions().contains(set.shardMap().getPartition(zone)));
   }
 
-  public DamagedZones addZones(DamagedZones other) {
+  /** Returns the zones of both, with the {@link #replacedPlans} of {@code other}. */
+public DamagedZones addZones(DamagedZones other) {
     return new DamagedZones(
         Stream.concat(partitionSets.stream(), other.partitionSets.stream()).distinct().toList(),
-        Stream.concat(zones.stream(), other.zones.stream()).toList());
+        Stream.concat(zones.stream(), other.zones.stream()).toList(), other.replacedPlans);
   }
 
   @Override
   public void writeTo(BinaryWriter writer) {
     writeIntegers(zones, writer.writeList(partitionSets, PartitionSet::writeTo));
+ writer.writeList(replacedPlans, PlanId::writeTo);
   }
 
   @Override

@@ -18,7 +18,7 @@ public final class WriteAheadLog implements Closeable {
   /** At this many buffered bytes, {@link #appendRecord} waits for the disk. */
   public static final int MAX_BUFFERED_BYTES = 64 << 20;
 
-  private static final int SEGMENT_BYTES = 16 << 20;
+  static final int SEGMENT_BYTES = 16 << 20;
 
   /** At this many buffered bytes, a write starts without {@link #requestSync}. */
   private static final int AUTOMATIC_SYNC_BYTES = 1 << 20;

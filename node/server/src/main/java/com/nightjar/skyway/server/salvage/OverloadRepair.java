@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.salvage;
 
+import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
@@ -33,7 +34,7 @@ final class OverloadRepair {
   /**
    * A plan that does not fit, and the cancellation or the reduced plan that replaces it.
    *
-   * @param verdict that of {@code plan} against the plans that precede it in priority
+   * @param verdict that of {@code plan} against the plans that precede it in priority, or {@code target_inactive} if a later version of it is kept
    */
   record Withdrawal(DecidedPlan plan, Verdict verdict, EncodedPlan replacement) {}
 
@@ -48,16 +49,16 @@ final class OverloadRepair {
 
   private final Airspace airspace;
   private final RetainedPlans plans;
-  private final Coverage coverage;
+  private final Coverage coverage; private final LaterVersions laterVersions;
   private final long lastPosition;
   private final long nowNanos;
   private final Map<PlanId, Long> doubtPositionByTarget = new HashMap<>();
   private final Map<PlanId, EncodedPlan> replacementsById = new HashMap<>();
   private final ActiveSet activeSet;
 
-  OverloadRepair(Airspace airspace, Reconstruction reconstruction, Coverage coverage) {
+  OverloadRepair(Airspace airspace, Reconstruction reconstruction, Coverage coverage, LaterVersions laterVersions) {
     this.airspace = airspace;
-    this.coverage = coverage;
+    this.coverage = coverage; this.laterVersions = laterVersions;
     plans = reconstruction.plans;
     lastPosition = reconstruction.getLastPosition();
     nowNanos =
@@ -89,6 +90,10 @@ final class OverloadRepair {
             .toList();
     List<Withdrawal> withdrawals = new ArrayList<>();
     for (Candidate candidate : candidates) {
+if (laterVersions.hasLaterVersion(candidate.plan())) {
+withdrawals.add(cancelEarlierVersion(candidate.plan()));
+continue;
+}
       Verdict verdict = activeSet.addPlan(candidate.plan().plan());
       if (verdict.status() != Status.ADMITTED) {
         EncodedPlan replacement =
@@ -106,7 +111,12 @@ final class OverloadRepair {
     return withdrawals;
   }
 
-  /** A replacement touches every zone of its target, so the best known zone would show it. */
+  /** The cancellation has no original id, because it would then be the last version. */
+private Withdrawal cancelEarlierVersion(DecidedPlan plan) {
+return new Withdrawal(plan, Verdict.createExcluded(Conflict.createTargetInactive(plan.getId())), PlanCodec.encodeSavedPlan(Salvage.createCancellation(plan.getId()), airspace));
+}
+
+/** A replacement touches every zone of its target, so the best known zone would show it. */
   private Candidate createCandidate(DecidedPlan decided) {
     Plan plan = decided.plan().decodePlan();
     long knownPosition =

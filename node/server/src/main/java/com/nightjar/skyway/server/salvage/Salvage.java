@@ -43,7 +43,7 @@ public final class Salvage {
   private final Coverage coverage;
   private final Layout layout;
   private final long cut;
-  private final SalvagedHistory history;
+  private final SalvagedHistory history; private final LaterVersions laterVersions;
 
   private Salvage(SalvageRequest request, Survivors survivors, Consumer<String> progress)
       throws IOException {
@@ -73,6 +73,7 @@ public final class Salvage {
                   Positions.formatPosition(history.getAfter()),
                   Positions.formatPosition(knownPosition)));
     }
+ laterVersions = new LaterVersions(reconstruction, coverage, history, cut);
   }
 
   /** Returns the path of the report that belongs to {@code backupFile}. */
@@ -141,8 +142,7 @@ public final class Salvage {
                 partitions,
                 layout.shardMap(),
                 inDoubt,
-                withdrawals,
-                hasDamagedZones,
+                withdrawals, laterVersions.listMissingIds(), hasDamagedZones,
                 request.lostNodes().stream().sorted().toList(),
                 request.unreachableNodes().stream().sorted().toList(),
                 List.copyOf(survivors.damagedFiles));
@@ -166,7 +166,7 @@ public final class Salvage {
     progress.accept("checking that the live plans fit together");
     List<SalvageReport.Withdrawal> withdrawals = new ArrayList<>();
     for (OverloadRepair.Withdrawal withdrawal :
-        new OverloadRepair(layout.airspace(), reconstruction, coverage).listWithdrawals()) {
+        new OverloadRepair(layout.airspace(), reconstruction, coverage, laterVersions).listWithdrawals()) {
       var _ = history.admitPlan(withdrawal.replacement());
       Plan replacement = withdrawal.replacement().decodePlan();
       withdrawals.add(
@@ -194,7 +194,7 @@ public final class Salvage {
             && plan.reservations().isEmpty()
             && plan.replaces().isEmpty()
             && !plan.constraints().isEmpty()
-            && plan.constraints().stream().allMatch(Constraint.Freeze.class::isInstance);
+            && plan.constraints().stream().allMatch(Constraint.Freeze.class::isInstance) && !laterVersions.listMissingIds().contains(encoded.id());
     return new SalvageReport.PlanInDoubt(
         encoded.id(),
         Positions.formatPosition(attempts.getFirst().position),
@@ -234,7 +234,7 @@ public final class Salvage {
                         attempt.payload.plan(), attempt.layout.airspace())))
             .filter(zone -> !incomplete.contains(layout.shardMap().getPartition(zone)))
             .boxed()
-            .toList());
+            .toList(), laterVersions.listMissingIds().reversed().stream().limit(DamagedZones.MAX_REPLACED_PLAN_COUNT).toList());
   }
 
   /**

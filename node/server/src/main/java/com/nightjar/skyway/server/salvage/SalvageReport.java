@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param cut every plan at or below this position is kept with its verdict
  * @param replayedCount the plans whose verdicts come from the logs
  * @param shardMap assigns the zones to {@code partitions}
+ * @param replacedPlans missing plans of which a later version is kept
  */
 public record SalvageReport(
     String digest,
@@ -24,7 +25,7 @@ public record SalvageReport(
     List<Partition> partitions,
     ShardMap shardMap,
     List<PlanInDoubt> inDoubt,
-    List<Withdrawal> withdrawals,
+    List<Withdrawal> withdrawals, List<PlanId> replacedPlans,
     boolean hasDamagedZones,
     List<String> lostNodes,
     List<String> unreachableNodes,

@@ -61,6 +61,11 @@ final class SalvagedHistory implements History {
     return lastPosition;
   }
 
+  /** Visits the plans above {@code after} that a store or backup has. */
+  void scanStoredPlans(long after, Visitor visitor) throws IOException {
+    survivors.merger.scanPlans(after, new ProgressVisitor("read", progress, visitor));
+  }
+
   @Override
   public Airspace getAirspace() {
     return airspace;

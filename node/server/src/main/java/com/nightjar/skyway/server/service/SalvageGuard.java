@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.service;
 
+import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.DamagedZones;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.ErrorCode;
@@ -38,17 +39,21 @@ final class SalvageGuard {
   }
 
   /**
-   * Refuses a new ordinary flight in a damaged zone, or returns null if {@code plan} needs no
+   * Refuses a lost plan of which a later version is kept, and a new ordinary flight in a damaged zone. It returns null if {@code plan} needs no
    * check.
    */
   @Nullable CompletableFuture<?> startFilingCheck(
       RequestContext context, Plan plan, EncodedPlan encoded) {
-    if (context.isResent() || plan.isEmergency() || !mayBeDamaged(encoded.id(), plan)) {
+    List<PlanId> ids = context.isResent() ? PlanIdentity.listLookupIds(encoded, config.layouts().getAirspace()) : List.of(encoded.id());
+for (PlanId id : ids) {
+ if (getRestoredConfiguration().isLostAndReplaced(id)) {
+   throw RequestException.createInvalid("a salvage lost plan %s but kept a plan that replaces it, so it is not filed again", id);
+ }
+}
+if (context.isResent() || plan.isEmergency() || !mayBeDamaged(encoded.id(), plan)) {
       return null;
     }
-    return calls
-        .readDecidedPlans(
-            context,
+    return RemovedPlans.readPlansOrStubs(calls, context,
             PlanIdentity.listLookupIds(encoded, config.layouts().getAirspace()),
             ReadBound.ofSession(context.session()))
         .thenAccept(saved -> {
@@ -66,12 +71,16 @@ final class SalvageGuard {
     }
   }
 
-  private boolean mayBeDamaged(PlanId id, Plan plan) {
+  private Configuration getRestoredConfiguration() {
     if (config.originPosition() != Positions.ORIGIN
         && replica.getConfigurationThrough() < config.originPosition()) {
       throw NodeStatus.createNotServingError("it has not loaded the restored plans");
     }
-    DamagedZones damage = replica.getConfiguration().getDamagedZones();
+    return replica.getConfiguration();
+}
+
+private boolean mayBeDamaged(PlanId id, Plan plan) {
+DamagedZones damage = getRestoredConfiguration().getDamagedZones();
     return !damage.equals(DamagedZones.NONE)
         && !plan.reservations().isEmpty()
         && IntStream.of(Zones.listPlanZones(id, plan, List.of(), config.layouts().getAirspace()))

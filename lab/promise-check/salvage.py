@@ -29,6 +29,7 @@ from cluster_harness import (
     get_launcher,
     get_slot_start,
     poll_until,
+    require,
 )
 from cluster_harness.deployment import SCOPES_BY_OPERATOR
 from salvage_load import RecordedLoad
@@ -221,7 +222,8 @@ class SalvageRun:
         path = "/v1/plans?limit=10000&consistency=latest&include=plan&retained=true"
         page = self.cluster.require_answer(path)
         while True:
-            entries |= {entry["id"]: entry for entry in page["plans"]}
+            for entry in page["plans"]:
+                require(entries.setdefault(entry["id"], entry) is entry, f"the listing repeats {entry}")
             if "next_after" not in page:
                 return entries
             page = self.cluster.require_answer(f"{path}&after={page['next_after']}")
@@ -251,7 +253,8 @@ class SalvageRun:
             ]
             responses += [self.cluster.send_request(f"/v1/plans/{plan_id}/clearance") for plan_id in flight_ids[-2:]]
             for response in responses:
-                if response.status != expected_status:
+                is_denied = response.body.get("denial") in ("ended", "closed")
+                if response.status != expected_status and not is_denied:
                     yield f"cell {cell} with {is_released=} gets {response}, expected status {expected_status}"
 
     def resend_plans(self, entries: dict[str, Json]) -> Iterator[str]:

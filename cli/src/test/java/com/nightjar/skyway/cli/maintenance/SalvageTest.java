@@ -1,5 +1,6 @@
 package com.nightjar.skyway.cli.maintenance;
 
+import com.nightjar.skyway.model.PlanId;
 import static com.nightjar.skyway.cli.maintenance.TestCluster.runCommand;
 import static com.nightjar.skyway.cli.maintenance.TestCluster.writeTopology;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -107,9 +108,10 @@ void refusesResendOfLostFlightWhoseAmendmentIsKept() throws Exception {
 ClusterDirectory source = createCluster(1, 2);
 Plan lost = createFlight("flight", 1, findCell(source, 1));
 Plan route = createFlight("flight", 1, findCell(source, 0));
-SubmitAnswer amendment;
-try (TestCluster cluster = new TestCluster(directory, "")) {
-amendment = cluster.client.submitPlan(route.withEffects(route.reservations(), List.of(), List.of(cluster.client.submitPlan(lost).id())));
+Plan amended; SubmitAnswer amendment; try (TestCluster cluster = new TestCluster(directory, "")) {
+PlanId lostId = cluster.client.submitPlan(lost).id();
+amended = route.withEffects(route.reservations(), List.of(), List.of(lostId));
+amendment = cluster.client.submitPlan(amended);
 }
 Directories.deleteTree(directory.resolve("data/r0-1"));
 runSalvage(0, "--lost=r0-1");
@@ -120,7 +122,7 @@ Path lostFile = Files.write(directory.resolve("lost.json"), PlanWriter.DEFAULT.f
 assertThat(runCommand(1, "submit", lostFile, clusterOption, "--no-session", "--resent")).contains("kept a plan that replaces it");
 runCommand(0, "config", "release-zones", clusterOption, "--no-session");
 assertThatThrownBy(() -> successor.client.submitPlan(lost)).hasMessageContaining("kept a plan that replaces it");
-assertThat(takeVerdict(successor.client, Positions.formatPosition(Positions.ORIGIN)).position()).isEqualTo(amendment.position());
+assertThat(successor.client.submitPlan(amended).position()).isEqualTo(amendment.position());
 }
 }
 

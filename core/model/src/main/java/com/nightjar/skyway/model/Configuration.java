@@ -127,6 +127,9 @@ public final class Configuration {
     return damagedZones;
   }
 
+/** Returns whether a salvage may have lost a target of a saved plan. */
+public boolean mayLackTargets() { return findLatest(DamagedZones.class) != null; }
+
 /** Returns whether any version has {@code id} among its {@link DamagedZones#replacedPlans}. */
 public boolean isLostAndReplaced(PlanId id) { return replacedLostIds.contains(id); }
 

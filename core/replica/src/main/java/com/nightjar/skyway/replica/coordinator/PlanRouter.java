@@ -95,7 +95,7 @@ final class PlanRouter {
                     result.deadline(),
                     handler),
             error -> {
-              if (error.getCode() == ErrorCode.ARCHIVED) {
+              if (error.getCode() == ErrorCode.ARCHIVED || (error.getCode() == ErrorCode.NOT_FOUND && registry.getConfiguration().mayLackTargets())) {
                 repeatStoredVerdict(submission, error, handler);
               } else {
                 handler.onError(error);
@@ -103,7 +103,7 @@ final class PlanRouter {
             }));
   }
 
-  /** Answers for a plan that names an archived one, and so gets no new attempt. */
+  /** Answers for a plan that names an archived or lost one, and so gets no new attempt. */
   private void repeatStoredVerdict(
       Submission submission, RequestException refusal, ResponseHandler<Acknowledgement> handler) {
     callHomePartition(

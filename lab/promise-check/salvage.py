@@ -57,9 +57,7 @@ class Scenario:
 
 
 def hash_files(directory: Path) -> dict[Path, bytes | None]:
-    return {
-        path: hashlib.sha1(path.read_bytes()).digest() if path.is_file() else None for path in directory.rglob("*")
-    }
+    return {path: hashlib.sha1(path.read_bytes()).digest() if path.is_file() else None for path in directory.rglob("*")}
 
 
 class SalvageRun:

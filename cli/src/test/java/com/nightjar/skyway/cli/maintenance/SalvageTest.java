@@ -1,6 +1,5 @@
 package com.nightjar.skyway.cli.maintenance;
 
-import com.nightjar.skyway.model.PlanId;
 import static com.nightjar.skyway.cli.maintenance.TestCluster.runCommand;
 import static com.nightjar.skyway.cli.maintenance.TestCluster.writeTopology;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -18,6 +17,7 @@ import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.Window;
@@ -104,29 +104,34 @@ final class SalvageTest {
   }
 
   @Test
-void refusesResendOfLostFlightWhoseAmendmentIsKept() throws Exception {
-ClusterDirectory source = createCluster(1, 2);
-Plan lost = createFlight("flight", 1, findCell(source, 1));
-Plan route = createFlight("flight", 1, findCell(source, 0));
-Plan amended; SubmitAnswer amendment; try (TestCluster cluster = new TestCluster(directory, "")) {
-PlanId lostId = cluster.client.submitPlan(lost).id();
-amended = route.withEffects(route.reservations(), List.of(), List.of(lostId));
-amendment = cluster.client.submitPlan(amended);
-}
-Directories.deleteTree(directory.resolve("data/r0-1"));
-runSalvage(0, "--lost=r0-1");
+  void refusesResendOfLostFlightWhoseAmendmentIsKept() throws Exception {
+    ClusterDirectory source = createCluster(1, 2);
+    Plan lost = createFlight("flight", 1, findCell(source, 1));
+    Plan route = createFlight("flight", 1, findCell(source, 0));
+    Plan amended;
+    SubmitAnswer amendment;
+    try (TestCluster cluster = new TestCluster(directory, "")) {
+      PlanId lostId = cluster.client.submitPlan(lost).id();
+      amended = route.withEffects(route.reservations(), List.of(), List.of(lostId));
+      amendment = cluster.client.submitPlan(amended);
+    }
+    Directories.deleteTree(directory.resolve("data/r0-1"));
+    runSalvage(0, "--lost=r0-1");
 
-try (TestCluster successor = new TestCluster(restoreCluster(), "")) {
-String clusterOption = "--cluster=" + successor.cluster.getPath();
-Path lostFile = Files.write(directory.resolve("lost.json"), PlanWriter.DEFAULT.formatPlan(lost));
-assertThat(runCommand(1, "submit", lostFile, clusterOption, "--no-session", "--resent")).contains("kept a plan that replaces it");
-runCommand(0, "config", "release-zones", clusterOption, "--no-session");
-assertThatThrownBy(() -> successor.client.submitPlan(lost)).hasMessageContaining("kept a plan that replaces it");
-assertThat(successor.client.submitPlan(amended).position()).isEqualTo(amendment.position());
-}
-}
+    try (TestCluster successor = new TestCluster(restoreCluster(), "")) {
+      String clusterOption = "--cluster=" + successor.cluster.getPath();
+      Path lostFile =
+          Files.write(directory.resolve("lost.json"), PlanWriter.DEFAULT.formatPlan(lost));
+      assertThat(runCommand(1, "submit", lostFile, clusterOption, "--no-session", "--resent"))
+          .contains("kept a plan that replaces it");
+      runCommand(0, "config", "release-zones", clusterOption, "--no-session");
+      assertThatThrownBy(() -> successor.client.submitPlan(lost))
+          .hasMessageContaining("kept a plan that replaces it");
+      assertThat(successor.client.submitPlan(amended).position()).isEqualTo(amendment.position());
+    }
+  }
 
-@Test
+  @Test
   void oldNodeExitsPermanentlyOnceItHearsSuccessor() throws Exception {
     createCluster(3, 1);
     LocalCluster oldNodes;

@@ -124,15 +124,20 @@ final class Retention {
 
   /** Returns whether an applied attempt of the plan would still have its row. */
   boolean isRowRetained(PlanCodec.Preamble plan) {
+    return plan.latestEndSeconds() != 0
+        && plan.latestEndSeconds()
+            > getSeconds(positions.appendPosition) - PlanValidator.MAX_PAST_SECONDS;
+  }
+
+  /**
+   * Also holds for a bare cancellation of a recent target. That is no proof, because a target that
+   * a salvage lost may be saved again above its cancellation.
+   */
+  boolean isRowProbablyRetained(PlanCodec.Preamble plan) {
+    if (plan.latestEndSeconds() != 0 || plan.replaces().isEmpty()) {
+      return isRowRetained(plan);
+    }
     long evictedSeconds = getSeconds(positions.appendPosition) - RETENTION_SECONDS;
-    if (plan.latestEndSeconds() != 0) {
-      return plan.latestEndSeconds()
-          > getSeconds(positions.appendPosition) - PlanValidator.MAX_PAST_SECONDS;
-    }
-    if (plan.replaces().isEmpty()) {
-      return false;
-    }
-    // Every attempt of a bare cancellation is above its targets.
     int target = plans.findDecidedHandle(plan.replaces().getFirst());
     return target != PlanTable.NO_HANDLE
         && plans.getPosition(target) > loadedPosition

@@ -312,7 +312,7 @@ final class ShardEngine implements Engine {
   @Override
   public boolean isColdPlan(EncodedPlan plan) {
     return reader.isCold(
-        plan.id(), !retention.isRowRetained(PlanCodec.decodePreamble(plan.content())));
+        plan.id(), !retention.isRowProbablyRetained(PlanCodec.decodePreamble(plan.content())));
   }
 
   @Override

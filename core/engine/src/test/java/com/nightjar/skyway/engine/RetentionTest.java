@@ -52,6 +52,19 @@ class RetentionTest {
   }
 
   @Test
+  void findsCancellationWhoseLostTargetIsSavedAgain() {
+    Attempt lost = shard.addPlan(1, createFlight("lost", 1, CELL));
+    shard.voidAttempt(lost);
+    Attempt kept = shard.submitPlan(2, createCancellation("cancellation", lost));
+    shard.restartEngine(attempt -> attempt);
+    shard.submitPlan(3, createFlight("lost", 1, CELL));
+
+    assertThat(shard.engine.findDecidedPlan(kept.getPlan())).isNotNull();
+    assertThat(shard.findStatus(shard.submitPlan(4, createCancellation("cancellation", lost))))
+        .isNull();
+  }
+
+  @Test
   void reportsOnlyOldOrEvictedPlansAsCold() {
     Attempt flight = shard.submitPlan(1, createFlight("flight", 1, CELL));
     EncodedPlan newPlan = new ScriptedShard(4).addPlan(1, createFlight("new", 1, CELL)).getPlan();

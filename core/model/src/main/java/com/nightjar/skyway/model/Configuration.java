@@ -1,14 +1,14 @@
 package com.nightjar.skyway.model;
 
-import java.util.HashSet;
-import java.util.Set;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +51,7 @@ public final class Configuration {
 
   private final List<Version> versions;
   private final DamagedZones damagedZones;
- private final Set<PlanId> replacedLostIds = new HashSet<>();
+  private final Set<PlanId> replacedLostIds = new HashSet<>();
   private final Map<String, OperatorSettings> settingsByOperator = new LinkedHashMap<>();
 
   /** Computed at its first use. Threads that race compute equal values. */
@@ -71,7 +71,9 @@ public final class Configuration {
       }
       if (version.edit() instanceof OperatorSettings settings) {
         settingsByOperator.put(settings.operator(), settings);
-      } else if (version.edit() instanceof DamagedZones damage) { replacedLostIds.addAll(damage.replacedPlans()); }
+      } else if (version.edit() instanceof DamagedZones damage) {
+        replacedLostIds.addAll(damage.replacedPlans());
+      }
     }
     settingsByOperator
         .values()
@@ -127,11 +129,15 @@ public final class Configuration {
     return damagedZones;
   }
 
-/** Returns whether a salvage may have lost a target of a saved plan. */
-public boolean mayLackTargets() { return findLatest(DamagedZones.class) != null; }
+  /** Returns whether a salvage may have lost a target of a saved plan. */
+  public boolean mayLackTargets() {
+    return findLatest(DamagedZones.class) != null;
+  }
 
-/** Returns whether any version has {@code id} among its {@link DamagedZones#replacedPlans}. */
-public boolean isLostAndReplaced(PlanId id) { return replacedLostIds.contains(id); }
+  /** Returns whether any version has {@code id} among its {@link DamagedZones#replacedPlans}. */
+  public boolean isLostAndReplaced(PlanId id) {
+    return replacedLostIds.contains(id);
+  }
 
   /** Returns the settings of {@code operator}, or null if it has the defaults. */
   public @Nullable OperatorSettings findOperatorSettings(String operator) {

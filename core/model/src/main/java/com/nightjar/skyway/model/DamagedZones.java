@@ -13,9 +13,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param partitionSets whole partitions of the salvaged clusters
  * @param zones further zones, in rising order
- * @param replacedPlans lost plans of which a later version is kept. They are never filed again, also after a release
+ * @param replacedPlans lost plans of which a later version is kept. They are never filed again,
+ *     also after a release
  */
-public record DamagedZones(List<PartitionSet> partitionSets, List<Integer> zones, List<PlanId> replacedPlans) implements ConfigurationEdit {
+public record DamagedZones(
+    List<PartitionSet> partitionSets, List<Integer> zones, List<PlanId> replacedPlans)
+    implements ConfigurationEdit {
   public static final DamagedZones NONE = new DamagedZones(List.of(), List.of(), List.of());
 
   /** It keeps the change below the size limit of a request. */
@@ -50,14 +53,20 @@ public record DamagedZones(List<PartitionSet> partitionSets, List<Integer> zones
   }
 
   /** An omitted list is empty. */
-  public DamagedZones(@Nullable List<PartitionSet> partitionSets, @Nullable List<Integer> zones, @Nullable List<PlanId> replacedPlans) {
+  public DamagedZones(
+      @Nullable List<PartitionSet> partitionSets,
+      @Nullable List<Integer> zones,
+      @Nullable List<PlanId> replacedPlans) {
     this.partitionSets = partitionSets == null ? List.of() : List.copyOf(partitionSets);
     this.zones = zones == null ? List.of() : List.copyOf(new TreeSet<>(zones));
- this.replacedPlans = replacedPlans == null ? List.of() : List.copyOf(replacedPlans);
+    this.replacedPlans = replacedPlans == null ? List.of() : List.copyOf(replacedPlans);
   }
 
   static DamagedZones readFrom(BinaryReader reader) {
-    return new DamagedZones(reader.readList(PartitionSet::readFrom), readIntegers(reader), reader.readList(PlanId::readFrom));
+    return new DamagedZones(
+        reader.readList(PartitionSet::readFrom),
+        readIntegers(reader),
+        reader.readList(PlanId::readFrom));
   }
 
   public boolean containsZone(int zone) {
@@ -67,16 +76,17 @@ public record DamagedZones(List<PartitionSet> partitionSets, List<Integer> zones
   }
 
   /** Returns the zones of both, with the {@link #replacedPlans} of {@code other}. */
-public DamagedZones addZones(DamagedZones other) {
+  public DamagedZones addZones(DamagedZones other) {
     return new DamagedZones(
         Stream.concat(partitionSets.stream(), other.partitionSets.stream()).distinct().toList(),
-        Stream.concat(zones.stream(), other.zones.stream()).toList(), other.replacedPlans);
+        Stream.concat(zones.stream(), other.zones.stream()).toList(),
+        other.replacedPlans);
   }
 
   @Override
   public void writeTo(BinaryWriter writer) {
     writeIntegers(zones, writer.writeList(partitionSets, PartitionSet::writeTo));
- writer.writeList(replacedPlans, PlanId::writeTo);
+    writer.writeList(replacedPlans, PlanId::writeTo);
   }
 
   @Override

@@ -55,11 +55,15 @@ public final class StoppedDirectory implements Closeable {
     Path log = state.resolve("log");
     if (Files.isDirectory(log)) {
       LogReader.replayLog(log, owner.createLogIdentity(listFingerprints(state)), replayer);
-// Segments are preallocated. The end of a truncated copy would pass for the end of the log.
-for (Path file : LogSegment.listFiles(log, LogSegment.SUFFIX)) {
-if (Files.size(file) < WriteAheadLog.SEGMENT_BYTES && !LogSegment.isStrayFile(file)) {
-throw new CorruptDataException(file, "it has %d bytes, expected at least %d".formatted(Files.size(file), WriteAheadLog.SEGMENT_BYTES));
-}}
+      // Segments are preallocated. The end of a truncated copy would pass for the end of the log.
+      for (Path file : LogSegment.listFiles(log, LogSegment.SUFFIX)) {
+        if (Files.size(file) < WriteAheadLog.SEGMENT_BYTES && !LogSegment.isStrayFile(file)) {
+          throw new CorruptDataException(
+              file,
+              "it has %d bytes, expected at least %d"
+                  .formatted(Files.size(file), WriteAheadLog.SEGMENT_BYTES));
+        }
+      }
     }
   }
 

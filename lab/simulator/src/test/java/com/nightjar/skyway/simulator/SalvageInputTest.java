@@ -1,7 +1,5 @@
 package com.nightjar.skyway.simulator;
 
-import java.nio.file.StandardOpenOption;
-import java.nio.channels.FileChannel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,8 +8,10 @@ import com.nightjar.skyway.replica.Acknowledgement;
 import com.nightjar.skyway.server.salvage.Salvage;
 import com.nightjar.skyway.storage.DurableFiles;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -80,22 +80,22 @@ final class SalvageInputTest extends SalvageFixture {
   }
 
   @Test
-void reportsTruncatedLog() throws Exception {
-startCluster(1, 1);
-DiskImage checkpoint = captureDisk(0, 0);
-Acknowledgement lost = admitPlan(createFullFlight(0, 0));
-Disaster disaster = createDisaster().addSurvivor(checkpoint);
-Path segment = disaster.dataDirectories.getFirst().resolve("state/log/0000000000000001.log");
-try (FileChannel channel = FileChannel.open(segment, StandardOpenOption.WRITE)) {
-channel.truncate(1 << 20);
-}
-SalvageResult result = disaster.salvageCluster();
-assertThat(result.isKept(lost)).isFalse();
-assertThat(result.isDamaged(script.getCell(0))).isTrue();
-assertThat(result.report.damagedFiles()).singleElement().asString().contains("1048576 bytes");
-}
+  void reportsTruncatedLog() throws Exception {
+    startCluster(1, 1);
+    DiskImage checkpoint = captureDisk(0, 0);
+    Acknowledgement lost = admitPlan(createFullFlight(0, 0));
+    Disaster disaster = createDisaster().addSurvivor(checkpoint);
+    Path segment = disaster.dataDirectories.getFirst().resolve("state/log/0000000000000001.log");
+    try (FileChannel channel = FileChannel.open(segment, StandardOpenOption.WRITE)) {
+      channel.truncate(1 << 20);
+    }
+    SalvageResult result = disaster.salvageCluster();
+    assertThat(result.isKept(lost)).isFalse();
+    assertThat(result.isDamaged(script.getCell(0))).isTrue();
+    assertThat(result.report.damagedFiles()).singleElement().asString().contains("1048576 bytes");
+  }
 
-@Test
+  @Test
   void refusesForkedDisk() throws Exception {
     List<DiskImage> images = new ArrayList<>();
     for (int region = 0; region < 2; region++) {

@@ -163,26 +163,28 @@ final class SalvageShardTest extends SalvageFixture {
   }
 
   @ParameterizedTest
-@ValueSource(booleans = {false, true})
-void deactivatesEarlierVersionsOfKeptAmendment(boolean isFirstKept) throws Exception {
-startCluster(3, 2);
-DiskImage early = captureDisk(1, 0);
-Acknowledgement first = admitPlan(createFullFlight(0, 1));
-DiskImage stale = stopNode(1, 0);
-Acknowledgement second = admitPlan(addTarget(createFullFlight(1, 1), first));
-Acknowledgement third = admitPlan(addTarget(createFullFlight(2, 0, 1), second));
-script.loop.runFor(CHECKPOINT_MICROS);
+  @ValueSource(booleans = {false, true})
+  void deactivatesEarlierVersionsOfKeptAmendment(boolean isFirstKept) throws Exception {
+    startCluster(3, 2);
+    DiskImage early = captureDisk(1, 0);
+    Acknowledgement first = admitPlan(createFullFlight(0, 1));
+    DiskImage stale = stopNode(1, 0);
+    Acknowledgement second = admitPlan(addTarget(createFullFlight(1, 1), first));
+    Acknowledgement third = admitPlan(addTarget(createFullFlight(2, 0, 1), second));
+    script.loop.runFor(CHECKPOINT_MICROS);
 
-Disaster disaster = loseShardOne(isFirstKept ? stale : early);
-SalvageResult result = disaster.salvageCluster();
-assertThat(List.of(first, second, third)).filteredOn(result::isActive).containsExactly(third);
-assertThat(result.listWithdrawnIds()).isEqualTo(isFirstKept ? List.of(first.id()) : List.of());
-assertThat(result.report.replacedPlans()).isEqualTo(isFirstKept ? List.of(second.id()) : List.of(second.id(), first.id())).allMatch(result.getConfiguration()::isLostAndReplaced);
-assertThat(result.verifyListing(_ -> true).getViolations()).isEmpty();
-disaster.restoreCluster(result);
-}
+    Disaster disaster = loseShardOne(isFirstKept ? stale : early);
+    SalvageResult result = disaster.salvageCluster();
+    assertThat(List.of(first, second, third)).filteredOn(result::isActive).containsExactly(third);
+    assertThat(result.listWithdrawnIds()).isEqualTo(isFirstKept ? List.of(first.id()) : List.of());
+    assertThat(result.report.replacedPlans())
+        .isEqualTo(isFirstKept ? List.of(second.id()) : List.of(second.id(), first.id()))
+        .allMatch(result.getConfiguration()::isLostAndReplaced);
+    assertThat(result.verifyListing(_ -> true).getViolations()).isEmpty();
+    disaster.restoreCluster(result);
+  }
 
-@Test
+  @Test
   void opensClosureOnlyWhereAndWhileStartedFlightNeedsIt() throws Exception {
     startCluster(3, 2);
     long otherCell = Cells.H3.gridRing(script.getCell(1), 1).getFirst();

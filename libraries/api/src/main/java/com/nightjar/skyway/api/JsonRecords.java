@@ -1,9 +1,9 @@
 package com.nightjar.skyway.api;
 
-import com.nightjar.skyway.model.PlanId;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.TokenIssuers;
 import com.nightjar.skyway.model.Topology;
@@ -118,8 +118,10 @@ public final class JsonRecords {
     if (type.equals(String.class)) {
       return input.readString();
     }
-    if (type.equals(PlanId.class)) { return PlanId.parseId(input.readString()); }
-if (type.equals(UUID.class)) {
+    if (type.equals(PlanId.class)) {
+      return PlanId.parseId(input.readString());
+    }
+    if (type.equals(UUID.class)) {
       return input.readUuid();
     }
     if (type.equals(TokenIssuers.Issuer.class)) {

@@ -95,7 +95,9 @@ final class PlanRouter {
                     result.deadline(),
                     handler),
             error -> {
-              if (error.getCode() == ErrorCode.ARCHIVED || (error.getCode() == ErrorCode.NOT_FOUND && registry.getConfiguration().mayLackTargets())) {
+              if (error.getCode() == ErrorCode.ARCHIVED
+                  || (error.getCode() == ErrorCode.NOT_FOUND
+                      && registry.getConfiguration().mayLackTargets())) {
                 repeatStoredVerdict(submission, error, handler);
               } else {
                 handler.onError(error);

@@ -1,7 +1,7 @@
 package com.nightjar.skyway.server.salvage;
 
-import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.FlightStarts;
@@ -34,7 +34,8 @@ final class OverloadRepair {
   /**
    * A plan that does not fit, and the cancellation or the reduced plan that replaces it.
    *
-   * @param verdict that of {@code plan} against the plans that precede it in priority, or {@code target_inactive} if a later version of it is kept
+   * @param verdict that of {@code plan} against the plans that precede it in priority, or {@code
+   *     target_inactive} if a later version of it is kept
    */
   record Withdrawal(DecidedPlan plan, Verdict verdict, EncodedPlan replacement) {}
 
@@ -49,16 +50,22 @@ final class OverloadRepair {
 
   private final Airspace airspace;
   private final RetainedPlans plans;
-  private final Coverage coverage; private final LaterVersions laterVersions;
+  private final Coverage coverage;
+  private final LaterVersions laterVersions;
   private final long lastPosition;
   private final long nowNanos;
   private final Map<PlanId, Long> doubtPositionByTarget = new HashMap<>();
   private final Map<PlanId, EncodedPlan> replacementsById = new HashMap<>();
   private final ActiveSet activeSet;
 
-  OverloadRepair(Airspace airspace, Reconstruction reconstruction, Coverage coverage, LaterVersions laterVersions) {
+  OverloadRepair(
+      Airspace airspace,
+      Reconstruction reconstruction,
+      Coverage coverage,
+      LaterVersions laterVersions) {
     this.airspace = airspace;
-    this.coverage = coverage; this.laterVersions = laterVersions;
+    this.coverage = coverage;
+    this.laterVersions = laterVersions;
     plans = reconstruction.plans;
     lastPosition = reconstruction.getLastPosition();
     nowNanos =
@@ -90,10 +97,10 @@ final class OverloadRepair {
             .toList();
     List<Withdrawal> withdrawals = new ArrayList<>();
     for (Candidate candidate : candidates) {
-if (laterVersions.hasLaterVersion(candidate.plan())) {
-withdrawals.add(cancelEarlierVersion(candidate.plan()));
-continue;
-}
+      if (laterVersions.hasLaterVersion(candidate.plan())) {
+        withdrawals.add(cancelEarlierVersion(candidate.plan()));
+        continue;
+      }
       Verdict verdict = activeSet.addPlan(candidate.plan().plan());
       if (verdict.status() != Status.ADMITTED) {
         EncodedPlan replacement =
@@ -112,11 +119,14 @@ continue;
   }
 
   /** The cancellation has no original id, because it would then be the last version. */
-private Withdrawal cancelEarlierVersion(DecidedPlan plan) {
-return new Withdrawal(plan, Verdict.createExcluded(Conflict.createTargetInactive(plan.getId())), PlanCodec.encodeSavedPlan(Salvage.createCancellation(plan.getId()), airspace));
-}
+  private Withdrawal cancelEarlierVersion(DecidedPlan plan) {
+    return new Withdrawal(
+        plan,
+        Verdict.createExcluded(Conflict.createTargetInactive(plan.getId())),
+        PlanCodec.encodeSavedPlan(Salvage.createCancellation(plan.getId()), airspace));
+  }
 
-/** A replacement touches every zone of its target, so the best known zone would show it. */
+  /** A replacement touches every zone of its target, so the best known zone would show it. */
   private Candidate createCandidate(DecidedPlan decided) {
     Plan plan = decided.plan().decodePlan();
     long knownPosition =

@@ -43,7 +43,8 @@ public final class Salvage {
   private final Coverage coverage;
   private final Layout layout;
   private final long cut;
-  private final SalvagedHistory history; private final LaterVersions laterVersions;
+  private final SalvagedHistory history;
+  private final LaterVersions laterVersions;
 
   private Salvage(SalvageRequest request, Survivors survivors, Consumer<String> progress)
       throws IOException {
@@ -73,7 +74,7 @@ public final class Salvage {
                   Positions.formatPosition(history.getAfter()),
                   Positions.formatPosition(knownPosition)));
     }
- laterVersions = new LaterVersions(reconstruction, coverage, history, cut);
+    laterVersions = new LaterVersions(reconstruction, coverage, history, cut);
   }
 
   /** Returns the path of the report that belongs to {@code backupFile}. */
@@ -142,7 +143,9 @@ public final class Salvage {
                 partitions,
                 layout.shardMap(),
                 inDoubt,
-                withdrawals, laterVersions.listMissingIds(), hasDamagedZones,
+                withdrawals,
+                laterVersions.listMissingIds(),
+                hasDamagedZones,
                 request.lostNodes().stream().sorted().toList(),
                 request.unreachableNodes().stream().sorted().toList(),
                 List.copyOf(survivors.damagedFiles));
@@ -166,7 +169,8 @@ public final class Salvage {
     progress.accept("checking that the live plans fit together");
     List<SalvageReport.Withdrawal> withdrawals = new ArrayList<>();
     for (OverloadRepair.Withdrawal withdrawal :
-        new OverloadRepair(layout.airspace(), reconstruction, coverage, laterVersions).listWithdrawals()) {
+        new OverloadRepair(layout.airspace(), reconstruction, coverage, laterVersions)
+            .listWithdrawals()) {
       var _ = history.admitPlan(withdrawal.replacement());
       Plan replacement = withdrawal.replacement().decodePlan();
       withdrawals.add(
@@ -194,7 +198,8 @@ public final class Salvage {
             && plan.reservations().isEmpty()
             && plan.replaces().isEmpty()
             && !plan.constraints().isEmpty()
-            && plan.constraints().stream().allMatch(Constraint.Freeze.class::isInstance) && !laterVersions.listMissingIds().contains(encoded.id());
+            && plan.constraints().stream().allMatch(Constraint.Freeze.class::isInstance)
+            && !laterVersions.listMissingIds().contains(encoded.id());
     return new SalvageReport.PlanInDoubt(
         encoded.id(),
         Positions.formatPosition(attempts.getFirst().position),
@@ -234,7 +239,10 @@ public final class Salvage {
                         attempt.payload.plan(), attempt.layout.airspace())))
             .filter(zone -> !incomplete.contains(layout.shardMap().getPartition(zone)))
             .boxed()
-            .toList(), laterVersions.listMissingIds().reversed().stream().limit(DamagedZones.MAX_REPLACED_PLAN_COUNT).toList());
+            .toList(),
+        laterVersions.listMissingIds().reversed().stream()
+            .limit(DamagedZones.MAX_REPLACED_PLAN_COUNT)
+            .toList());
   }
 
   /**

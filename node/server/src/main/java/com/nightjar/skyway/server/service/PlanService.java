@@ -407,8 +407,8 @@ public final class PlanService {
       return null;
     }
     // The replica checks only the owner of each target, not whether it is a flight. The targets of
-    // a decided plan may be archived.
-    return replica.getArchivedRange().isEmpty()
+    // a decided plan may be archived or lost.
+    return replica.getArchivedRange().isEmpty() && !salvage.mayLackTargets()
         ? authorizeTargets(context, plan)
         : replica
             .readDecidedPlans(context, List.of(id), ReadBound.NONE)

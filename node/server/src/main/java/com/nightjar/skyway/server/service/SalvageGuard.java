@@ -39,21 +39,28 @@ final class SalvageGuard {
   }
 
   /**
-   * Refuses a lost plan of which a later version is kept, and a new ordinary flight in a damaged zone. It returns null if {@code plan} needs no
-   * check.
+   * Refuses a lost plan of which a later version is kept, and a new ordinary flight in a damaged
+   * zone. It returns null if {@code plan} needs no check.
    */
   @Nullable CompletableFuture<?> startFilingCheck(
       RequestContext context, Plan plan, EncodedPlan encoded) {
-    List<PlanId> ids = context.isResent() ? PlanIdentity.listLookupIds(encoded, config.layouts().getAirspace()) : List.of(encoded.id());
-for (PlanId id : ids) {
- if (getRestoredConfiguration().isLostAndReplaced(id)) {
-   throw RequestException.createInvalid("a salvage lost plan %s but kept a plan that replaces it, so it is not filed again", id);
- }
-}
-if (context.isResent() || plan.isEmergency() || !mayBeDamaged(encoded.id(), plan)) {
+    List<PlanId> ids =
+        context.isResent()
+            ? PlanIdentity.listLookupIds(encoded, config.layouts().getAirspace())
+            : List.of(encoded.id());
+    for (PlanId id : ids) {
+      if (getRestoredConfiguration().isLostAndReplaced(id)) {
+        throw RequestException.createInvalid(
+            "a salvage lost plan %s but kept a plan that replaces it, so it is not filed again",
+            id);
+      }
+    }
+    if (context.isResent() || plan.isEmergency() || !mayBeDamaged(encoded.id(), plan)) {
       return null;
     }
-    return RemovedPlans.readPlansOrStubs(calls, context,
+    return RemovedPlans.readPlansOrStubs(
+            calls,
+            context,
             PlanIdentity.listLookupIds(encoded, config.layouts().getAirspace()),
             ReadBound.ofSession(context.session()))
         .thenAccept(saved -> {
@@ -62,6 +69,10 @@ if (context.isResent() || plan.isEmergency() || !mayBeDamaged(encoded.id(), plan
                 "only emergencies and lost flights, sent with resent=true, are filed there");
           }
         });
+  }
+
+  boolean mayLackTargets() {
+    return replica.getConfiguration().mayLackTargets();
   }
 
   /** It follows a read, so that this node has the configuration of the cluster's origin. */
@@ -77,10 +88,10 @@ if (context.isResent() || plan.isEmergency() || !mayBeDamaged(encoded.id(), plan
       throw NodeStatus.createNotServingError("it has not loaded the restored plans");
     }
     return replica.getConfiguration();
-}
+  }
 
-private boolean mayBeDamaged(PlanId id, Plan plan) {
-DamagedZones damage = getRestoredConfiguration().getDamagedZones();
+  private boolean mayBeDamaged(PlanId id, Plan plan) {
+    DamagedZones damage = getRestoredConfiguration().getDamagedZones();
     return !damage.equals(DamagedZones.NONE)
         && !plan.reservations().isEmpty()
         && IntStream.of(Zones.listPlanZones(id, plan, List.of(), config.layouts().getAirspace()))

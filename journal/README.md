@@ -67,7 +67,6 @@ The two `recovery-model-*.patch` files are separate changes to the C++ model of 
 | | [plan-store](plan-store.md) | Why are plans kept outside RocksDB? |
 | | [maintenance](maintenance.md) | Why do restore and reshard build a new cluster? |
 | | [salvage](salvage.md) | What replaces the forced recovery, and what can it still lose? |
-| | [resends after a salvage](bug-salvage-resends.md) | How could a resend book a flight twice, or change a verdict? |
 | | [stored-identity](stored-identity.md) | How are foreign or missing files recognized? |
 | | [retention](retention.md) | When was a plan filed, and how are old plans archived? |
 | Interfaces | [http-api](http-api.md) | What does a request cost? |

@@ -19,8 +19,9 @@ def get_partition(name: str, shard_map: Json) -> int:
         zone = shard_map["network_zones"][list(NETWORKS).index(NETWORK_BY_CORRIDOR[name])]
     if shard_map["first_zones"]:
         index = bisect.bisect(shard_map["first_zones"], zone)
-        return shard_map["range_partitions"][index] if shard_map["range_partitions"] else index
-    return ((zone >> 6) * 0x9E3779B97F4A7C15 % (1 << 64) >> 32) % len(shard_map["partition_shards"])
+        return shard_map["range_partitions"][index] if shard_map.get("range_partitions") else index
+    partition_count = len(shard_map.get("partition_shards", range(shard_map["shard_count"])))
+    return ((zone >> 6) * 0x9E3779B97F4A7C15 % (1 << 64) >> 32) % partition_count
 
 
 def has_equal_verdict(answer: Json, entry: Json) -> bool:

@@ -16,6 +16,8 @@ The two `recovery-model-*.patch` files are separate changes to the C++ model of 
 | | [marking-cycles](marking-cycles.md) | Why did the collector mark an almost empty heap? |
 | | [failure-latency](failure-latency.md) | What do clients see while nodes fail and rejoin? |
 | | [rejoin-time](rejoin-time.md) | What do a stop, a restart and a rejoin cost under load? |
+| | [lagging-node](lagging-node.md) | Why did a node that fell behind stay behind? |
+| | [congestion-control](congestion-control.md) | How does TCP keep its rate under loss? |
 | | [overload-control](overload-control.md) | When does a node refuse plans, and whose? |
 | | [large-plan-bursts](large-plan-bursts.md) | Why was one operator's burst refused, or not answered in time? |
 | | [memory-limit](memory-limit.md) | What happens when the live plans fill the heap? |

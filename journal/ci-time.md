@@ -48,7 +48,7 @@ Five tests failed, none by a timeout, and one system test needed a second attemp
 
 A later run, at 57d795b4, passed in 819 s with 12,120 s of CPU. It too was confined to 20 cores, at a load of 33 to 112.
 
-On 32 idle cores, that CPU time needs at least 6.6 minutes, and the longest class with the build up to 11.
+On 32 otherwise idle cores, with the earlier releases cached, ab0db4dc passed in 526 s with 13,040 s of CPU. The tests of `cli` ended last.
 
 ## Changes
 

@@ -86,6 +86,19 @@ regions and the generator shared three cores at 1,000 operations a second, on a 
 Every operation was answered, and the median stayed at 50 to 51 ms. The slow seconds differed between runs with one seed, and a profile of pair 4 showed no single hot method. Without `--days`, this rate books
 only 15 minutes, so every large plan overlaps most flights of its metro, and 18% of the plans were excluded instead of 2%.
 
+## The outside checker's false alarm
+
+The outside checker reported `needless_exclusion` on this profile. It knows only cells of the full resolution, and takes an H3 parent for one more cell, which no flight reserves. So it does not see
+the freezes. Three runs of 5,604 plans on three regions, at fd3020e6, confirm that. The last two cut each freeze to its 900 busiest tiles, so that it fits a request in either form.
+
+| freezes | excluded | `skyway verify` | outside checker |
+|---|---|---|---|
+| whole, as parents | 6.94% | passed | 350 `needless_exclusion`, and no accepted `freeze` conflict |
+| 900 tiles, as parents | 7.07% | passed | 354, and likewise |
+| the same 44,100 cells, listed | 7.01% | passed | passed, with 352 `freeze` conflicts |
+
+The verdicts are right, and nothing was changed. The profile needs parents, because its freeze would be 8 MB without them, so only `skyway verify` can check it.
+
 ## Merging stored parts
 
 `skyway merge-parts` replaces a group by its union, so the parts hold every triple of the new plan, and it passes freezes and the limit on old windows. A union has no `flight_parts` and

@@ -3,7 +3,9 @@ package com.nightjar.skyway.server.flight;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.nightjar.skyway.api.JsonInput;
 import com.nightjar.skyway.api.PlanReader;
+import com.nightjar.skyway.importer.CoordinateConverter;
 import com.nightjar.skyway.importer.ImportOptions;
+import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.AmendRequest;
 import com.nightjar.skyway.model.FreezeExit;
 import com.nightjar.skyway.model.PlanValidator;
@@ -60,6 +62,18 @@ public record AmendCall(
     return releaseAfter != null
         ? new AmendRequest.Release(releaseAfter)
         : new AmendRequest.Diversion(reservations, startsInAir);
+  }
+
+  /** Returns the request with the reservations that cover its coordinates, if it has any. */
+  AmendRequest convertCoordinates(Airspace airspace) {
+    if (coordinates == null || !(request.change() instanceof AmendRequest.Diversion diversion)) {
+      return request;
+    }
+    CoordinateConverter.Result result =
+        CoordinateConverter.convertToReservations(
+            coordinates, airspace, options.withStartInAir(diversion.startsInAir()));
+    return request.withChange(
+        new AmendRequest.Diversion(result.reservations(), diversion.startsInAir()));
   }
 
   public static AmendCall readCall(JsonInput input, PlanReader planReader) throws IOException {

@@ -1,9 +1,7 @@
 package com.nightjar.skyway.server.flight;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.SubmitAnswer;
-import com.nightjar.skyway.importer.CoordinateConverter;
 import com.nightjar.skyway.model.AmendRequest;
 import com.nightjar.skyway.model.Amendments;
 import com.nightjar.skyway.model.Plan;
@@ -63,23 +61,12 @@ public final class AmendService {
   }
 
   private CompletableFuture<AmendRequest> resolveRequest(RequestContext context, AmendCall call) {
-    AmendRequest request = call.request();
-    if (!(call.coordinates() instanceof JsonNode coordinates
-        && request.change() instanceof AmendRequest.Diversion diversion)) {
-      return CompletableFuture.completedFuture(request);
-    }
-    return services
-        .flights()
-        .runConversion(
-            context,
-            () ->
-                CoordinateConverter.convertToReservations(
-                    coordinates,
-                    services.config().layouts().getAirspace(),
-                    call.options().withStartInAir(diversion.startsInAir())))
-        .thenApply(result ->
-            request.withChange(
-                new AmendRequest.Diversion(result.reservations(), diversion.startsInAir())));
+    return call.coordinates() == null
+        ? CompletableFuture.completedFuture(call.request())
+        : services
+            .flights()
+            .runConversion(
+                context, () -> call.convertCoordinates(services.config().layouts().getAirspace()));
   }
 
   private CompletableFuture<Boolean> waitUntil(Instant time) {

@@ -45,3 +45,17 @@ The message now says that, and the checker accepts this 503 from 1 s before the 
 
 An independent review found that exemption too wide: every recorded withdrawal is within 0.1 s of its deadline, so it covered any 503. And on a healthy cluster, 5 of 100 withdrawals
 in the last 80 ms still blamed the majority, because their position would have passed the deadline before the clock did. That refusal now names the deadline too, and the checker accepts no other.
+
+## Under SIGKILL
+
+An independent test, `test_clearance_races.py`, runs three regions of two shards with round trips of 80 ms. Each of 240 flights lies in either shard or in both, and half of the withdrawals also have a target in shard 1.
+A withdrawal goes to a random node from 400 ms before to 100 ms after its deadline, and three requests for the clearance from 10 ms before it. Every 2 s of health, nodes are killed and restarted.
+It also requires that a withdrawal with status 200 took effect, and that one with 400 or 503 did not.
+
+| killed | flights cleared | withdrawn | both | withdrawals with 504 or no answer; of them saved |
+|---|---|---|---|---|
+| one region | 98 | 137 | 0 | 43; 0 |
+| a majority of shard 1 | 96 | 63 | 0 | 52; 2 |
+| all of shard 1 | 76 | 59 | 0 | 71; 0 |
+
+Most of the unanswered withdrawals went to a node that was down, so few were in doubt.

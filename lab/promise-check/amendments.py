@@ -60,6 +60,8 @@ class Version:
     # Whether a diversion had starts_in_air after the take-off, and whether any diversion followed the take-off.
     is_in_air: bool = False
     may_be_in_air: bool = False
+    # When the version was filed, if it is an amendment.
+    amended_seconds: float = 0
 
     def apply_request(self, version_id: str, request: Record) -> "Version":
         slot_start = parse_slot(request["as_of"]) * SLOT_SECONDS
@@ -85,6 +87,14 @@ class Version:
         valid_from = get_start_seconds(self.content["reservations"]) - CLEARANCE_LEAD_SECONDS
         return "release_after" not in request and parse_seconds(request["as_of"]) < valid_from < now_seconds
 
+    def states_unflown_route(self, request: Record, now_seconds: float, tolerance_seconds: float = 0) -> bool:
+        """Returns whether an advance beyond the time flown, or a diversion, begins over the tolerance before now."""
+        if "reservations" in request:
+            return get_start_seconds(request["reservations"]) + tolerance_seconds < now_seconds
+        start, shift = get_start_seconds(self.route), request.get("shift_seconds", 0)
+        flown = parse_seconds(request["as_of"]) - max(start, self.amended_seconds)
+        return -shift > max(flown, 0) and start + shift + tolerance_seconds < now_seconds
+
     def may_refuse(self, request: Record, now_seconds: float) -> bool:
         """Returns whether the manual gives a reason for 400."""
         route, as_of = self.apply_request("", request).route, parse_seconds(request["as_of"])
@@ -94,9 +104,11 @@ class Version:
             # An as_of before that of the version reserves passed slots again, as a flight that has ended.
             is_earlier = parse_slot(request["as_of"]) * SLOT_SECONDS < get_start_seconds(self.content["reservations"])
             return is_earlier and 0 < get_end_seconds(route) < now_seconds
-        if get_end_seconds(route) < now_seconds:
+        if get_end_seconds(route) < now_seconds or self.states_unflown_route(request, now_seconds):
             return True
         if "starts_in_air" in request:
             start = get_start_seconds(request["reservations"])
             return not get_start_seconds(self.route) < start <= get_end_seconds(self.route)
+        if "reservations" in request:
+            return as_of < get_start_seconds(route) // SLOT_SECONDS * SLOT_SECONDS < now_seconds
         return self.may_be_in_air and request.get("shift_seconds", 0) > 0 and get_start_seconds(route) > as_of

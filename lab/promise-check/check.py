@@ -12,7 +12,7 @@ from operator import itemgetter
 from pathlib import Path
 
 from airspace import SLOT_SECONDS, list_slots, parse_slot
-from amendments import Version, get_attempt_key, get_entry_key
+from amendments import Version, get_attempt_key, get_entry_key, parse_seconds
 from changes import RESTRICTED_OPERATOR
 from check_changes import check_changes
 from check_derived import check_derived, group_requests
@@ -204,7 +204,9 @@ class Checker:
     def create_version(self, attempt, entry):
         """Returns the content that the attempt must save. Only a delayed flight or a review takes it from the entry."""
         if target := self.versions.get(attempt.get("amended_id")):
-            return target.apply_request(attempt["amended_id"], attempt["body"])
+            version = target.apply_request(attempt["amended_id"], attempt["body"])
+            version.amended_seconds = parse_seconds(entry["filed_at"])
+            return version
         content = attempt.get("plan") or entry["plan"]
         return Version(content, content.get("reservations", []))
 
@@ -399,7 +401,7 @@ class Checker:
 
     def is_late_request(self, event):
         if target := self.versions.get(event.get("amended_id")):
-            return target.is_late_request(event["body"], self.get_wall_seconds(event["time"] + 1))
+            return target.may_refuse(event["body"], self.get_wall_seconds(event["time"] + 1))
         return self.is_late_withdrawal(event["plan"], event["time"] + 1)
 
     def check_windows(self):

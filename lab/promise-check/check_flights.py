@@ -88,6 +88,8 @@ def check_amendments(checker: "Checker") -> None:
             target = checker.versions[entry["plan"]["replaces"][0]]
             is_late = target.is_late_request(request, parse_seconds(entry["filed_at"]))
             checker.expect("no change decided before valid_from is filed after it", not is_late, request, entry)
+            is_unflown = target.states_unflown_route(request, parse_seconds(entry["filed_at"]), tolerance_seconds=120)
+            checker.expect("no change counts an unflown route as passed", not is_unflown, request, entry)
         if checker.versions[entry["id"]].is_in_air and "release_after" not in request:
             slots = {slot for reservation in entry["plan"].get("reservations", []) for slot in list_slots(reservation)}
             has_no_gap = bool(slots) and slots >= {*range(parse_slot(entry["filed_at"]), max(slots))}

@@ -130,7 +130,7 @@ class AmendmentClusterTest extends AbstractFlightClusterTest {
   }
 
   private void assertShiftsAtLimit(CellSet cells, long slotCount, String expectedLimit) {
-    Plan survey = createSurvey(42, 1800);
+    Plan survey = createSurvey(42, -600);
     SkywayClient client = clients.getClient(survey.operator());
     long startSeconds = survey.findFlightWindow().getStartSeconds();
     Window window = Window.ofSeconds(startSeconds, startSeconds + slotCount * 60);
@@ -140,7 +140,7 @@ class AmendmentClusterTest extends AbstractFlightClusterTest {
             CellSet.of(cells.getCell(0)), 0b10, Window.ofSeconds(startSeconds, startSeconds + 1));
     PlanId id = client.submitPlan(survey.withEffects(List.of(area), List.of(), List.of())).id();
 
-    for (long shiftSeconds : List.of(1L, 90L, -90L, -2400L, 90L)) {
+    for (long shiftSeconds : List.of(-90L, 1L, 90L, 2400L, -90L, 90L)) {
       id = client.amendPlan(id, AmendRequest.ofShift(client.readServiceTime(), shiftSeconds)).id();
       window = window.shiftWindow(shiftSeconds * Window.NANOS_PER_SECOND);
       assertThat(client.readPlan(id).active()).isTrue();
@@ -258,6 +258,48 @@ class AmendmentClusterTest extends AbstractFlightClusterTest {
     assertThat(client.checkPlan(edited).active()).isTrue();
     assertThat(client.amendPlan(id, AmendRequest.ofRelease(asOf, asOf.plusSeconds(200))).active())
         .isTrue();
+  }
+
+  @Test
+  void flightOnTheGroundIsNotShiftedOrDivertedPastItsTakeOff() {
+    Plan flight = createRoute(59, 600, 20);
+    SkywayClient client = clients.getClient(flight.operator());
+    PlanId id = client.submitPlan(flight).id();
+    Instant now = client.readServiceTime();
+
+    for (Instant asOf : List.of(now, now.minusSeconds(600))) {
+      for (AmendRequest request :
+          List.of(
+              AmendRequest.ofShift(asOf, -900),
+              AmendRequest.ofDiversion(asOf, createRoute(59, -300, 20).reservations()))) {
+        assertThatThrownBy(() -> client.amendPlan(id, request))
+            .hasMessageContaining("which has passed");
+      }
+    }
+    Plan prepared = client.prepareAmendments(id).shiftFlight("route", Duration.ofSeconds(-900));
+    assertThatThrownBy(() -> client.checkPlan(prepared)).hasMessageContaining("which has passed");
+    assertThatThrownBy(() -> client.submitPlan(prepared)).hasMessageContaining("which has passed");
+    assertThat(client.readPlan(id).active()).isTrue();
+  }
+
+  @Test
+  void editedPlanCannotCopyAmendmentToBeDelayedInTheAir() {
+    Plan flight = createRoute(60, 600, 20);
+    SkywayClient client = clients.getClient(flight.operator());
+    PlanId firstId = client.submitPlan(flight).id();
+    PlanId id = client.amendPlan(firstId, AmendRequest.ofShift(client.readServiceTime(), 60)).id();
+    Plan edited =
+        client
+            .readPlan(id)
+            .plan()
+            .withEffects(createRoute(60, -120, 20).reservations(), List.of(), List.of(id));
+
+    assertThatThrownBy(() -> client.submitPlan(edited)).hasMessageContaining("omit amendment");
+    PlanId editedId =
+        client.submitPlan(edited.withOptions(edited.options().withAmendment(null))).id();
+    assertThatThrownBy(
+            () -> client.amendPlan(editedId, AmendRequest.ofShift(client.readServiceTime(), 900)))
+        .hasMessageContaining("divert it instead");
   }
 
   @Test

@@ -130,7 +130,7 @@ class AmendmentModelTest {
   void flightInHealthyShardIsAmendedClearedAndCancelledWhileItsFirstShardIsDown() throws Exception {
     try (SkywayClient client = SkywayClient.connect(cluster.createConfig("acme", 0))) {
       Instant now = client.readServiceTime();
-      List<Reservation> route = createRoute(now.getEpochSecond() - 600, new Random(0), 1);
+      List<Reservation> route = createRoute(now.getEpochSecond() - 30, new Random(0), 1);
       Reservation remote =
           new Reservation(
               CellSet.of(listCells(1).getFirst()),
@@ -142,7 +142,7 @@ class AmendmentModelTest {
         killNode(1, region);
       }
 
-      for (String change : List.of("--shift-s=90", "--release-after=+10m")) {
+      for (String change : List.of("--shift-s=20", "--release-after=+10m")) {
         CommandResult result = cluster.runAs("acme", "amend", "--json", id.toString(), change);
         assertThat(result.exitCode()).as("%s", result).isZero();
         assertThat(result.parseLines().getFirst().path("original_id").asText())
@@ -252,8 +252,18 @@ class AmendmentModelTest {
       boolean isLate =
           request.body().asOf().isBefore(validFrom)
               && validFrom.isBefore(client.readServiceTime().plusSeconds(1));
+      String expectedReasons =
+          switch (request.body().change()) {
+            case AmendRequest.Shift shift ->
+                shift.seconds() < 0 ? "at most the time flown" : "divert it instead";
+            case AmendRequest.Diversion diversion
+                when Leg.of(diversion.reservations().getFirst()).start() + SLOT_SECONDS
+                    <= client.readServiceTime().getEpochSecond() ->
+                "which has passed";
+            default -> "makes that route a take-off";
+          };
       assertThat(error)
-          .hasMessageFindingMatch("divert it instead" + (isLate ? "|may have been cleared" : ""));
+          .hasMessageFindingMatch(expectedReasons + (isLate ? "|may have been cleared" : ""));
       rejectedRequests.add(request);
     }
   }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Amendments {
   /** How far {@code as_of} may be ahead of the clock of the node that checks it. */
-  private static final Duration MAX_CLOCK_LEAD = Duration.ofSeconds(2);
+  static final Duration MAX_CLOCK_LEAD = Duration.ofSeconds(2);
 
   /**
    * How long a diversion in the air keeps the present route after the new one's first slot. A route
@@ -36,7 +36,7 @@ public final class Amendments {
   private final Route route;
 
   /** The reservations of a flight with the passed ones. See {@link Amendment#startsInAir}. */
-  private record Route(List<Reservation> reservations, boolean startsInAir) {
+  record Route(List<Reservation> reservations, boolean startsInAir) {
     long getStartNanos() {
       return Collections.min(reservations).window().startNanos();
     }
@@ -157,7 +157,17 @@ public final class Amendments {
         reference, new AmendRequest.Diversion(reservations, /* startsInAir= */ false), null);
   }
 
-  private Plan applyChange(
+  Route getRoute() {
+    return route;
+  }
+
+  /** Returns when a route that begins at {@code startNanos} has been joined at the latest. */
+  long getOverlapEndNanos(long startNanos) {
+    return airspace.alignWindow(new Window(startNanos, startNanos + 1)).endNanos()
+        + DIVERSION_OVERLAP.toNanos();
+  }
+
+  Plan applyChange(
       String reference, AmendRequest.Change change, @Nullable FreezeExit exit) {
     Route newRoute =
         switch (change) {
@@ -263,12 +273,9 @@ public final class Amendments {
           PlanValidator.formatTime(route.getStartNanos()),
           PlanValidator.formatTime(held.endNanos()));
     }
-    long retainedEndNanos =
-        airspace.alignWindow(new Window(startNanos, startNanos + 1)).endNanos()
-            + DIVERSION_OVERLAP.toNanos();
     List<Reservation> retained =
         clipReservations(
-            flight.reservations(), new Window(currentSlot.startNanos(), retainedEndNanos));
+            flight.reservations(), new Window(currentSlot.startNanos(), getOverlapEndNanos(startNanos)));
     return new Route(Stream.concat(retained.stream(), reservations.stream()).toList(), hasStarted);
   }
 

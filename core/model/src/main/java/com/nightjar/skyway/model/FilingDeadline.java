@@ -27,39 +27,9 @@ public record FilingDeadline(long unixMicros, Supplier<String> reason) {
    * that one of them already has may be of any age.
    */
   public static FilingDeadline of(Plan plan, List<Plan> targets, Airspace airspace) {
-    FilingDeadline deadline =
-        createForWindows(
-            HeldConstraints.listNewWindows(plan, targets, airspace),
-            findNewFlightWindow(plan, targets, airspace));
-    if (plan.options().amendment() instanceof Amendment amendment
-        && amendment.releaseAfterNanos() == null) {
-      for (Plan target : targets) {
-        deadline = deadline.limitToClearanceTime(amendment, target);
-      }
-    }
-    return deadline;
-  }
-
-  /**
-   * A shift or diversion that was decided before {@code target} could be cleared must not follow a
-   * clearance, or it would free the route that the aircraft then flies. The copy of a target's own
-   * {@code amendment} in an edited plan is no such decision.
-   */
-  private FilingDeadline limitToClearanceTime(Amendment amendment, Plan target) {
-    if (!(target.findFlightWindow() instanceof Window window)
-        || amendment.equals(target.options().amendment())) {
-      return this;
-    }
-    long clearanceNanos = FlightStarts.getClearanceNanos(window.startNanos());
-    return amendment.asOfNanos() >= clearanceNanos
-        ? this
-        : selectEarlier(
-            clearanceNanos / NANOS_PER_MICRO,
-            () ->
-                "as_of is %s, but the flight may have been cleared since %s; if the change still applies, send it with a later as_of"
-                    .formatted(
-                        PlanValidator.formatTime(amendment.asOfNanos()),
-                        PlanValidator.formatTime(clearanceNanos)));
+    return createForWindows(
+        HeldConstraints.listNewWindows(plan, targets, airspace),
+        findNewFlightWindow(plan, targets, airspace));
   }
 
   /**

@@ -96,14 +96,6 @@ class AmendmentsTest {
         .hasMessageContaining("divert it instead");
   }
 
-  /** Expects the open bug amendment-trusts-stated-progress: the take-off leg is lost. */
-  @Test
-  void shiftIntoThePastDropsTakeOffOfUnstartedFlight() {
-    assertThat(applyRequest(FLIGHT, AmendRequest.ofShift(getTime(-60), -300)).reservations())
-        .hasSizeLessThan(FLIGHT.reservations().size())
-        .noneMatch(leg -> leg.cells().equals(FLIGHT.reservations().getFirst().cells()));
-  }
-
   @Test
   void copiedAmendmentDoesNotRestoreRouteOfOtherPlan() {
     Plan shifted = applyRequest(FLIGHT, AmendRequest.ofShift(getTime(630), 60));

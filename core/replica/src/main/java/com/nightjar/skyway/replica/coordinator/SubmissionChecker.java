@@ -1,5 +1,6 @@
 package com.nightjar.skyway.replica.coordinator;
 
+import com.nightjar.skyway.model.StatedProgress;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Amendments;
 import com.nightjar.skyway.model.ArchivedRange;
@@ -297,7 +298,8 @@ final class SubmissionChecker {
     }
     Plan plan = submission.encodedPlan().decodePlan();
     List<Plan> contents = targets.stream().map(target -> target.plan().decodePlan()).toList();
-    return new Result(targets, FilingDeadline.of(plan, contents, airspace))
+    FilingDeadline progress = StatedProgress.findDeadline(plan, targets, airspace);
+    return new Result(targets, FilingDeadline.of(plan, contents, airspace).selectEarlier(progress.unixMicros(), progress.reason()))
         .addCheck(() -> FreezeExit.validateExit(plan, contents, getNowNanos(), airspace))
         .addCheck(() -> Amendments.validateAsOf(plan, getNowNanos()));
   }

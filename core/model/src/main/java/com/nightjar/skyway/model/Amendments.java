@@ -167,8 +167,7 @@ public final class Amendments {
         + DIVERSION_OVERLAP.toNanos();
   }
 
-  Plan applyChange(
-      String reference, AmendRequest.Change change, @Nullable FreezeExit exit) {
+  Plan applyChange(String reference, AmendRequest.Change change, @Nullable FreezeExit exit) {
     Route newRoute =
         switch (change) {
           case AmendRequest.Shift shift -> shiftRoute(shift.seconds());
@@ -275,7 +274,8 @@ public final class Amendments {
     }
     List<Reservation> retained =
         clipReservations(
-            flight.reservations(), new Window(currentSlot.startNanos(), getOverlapEndNanos(startNanos)));
+            flight.reservations(),
+            new Window(currentSlot.startNanos(), getOverlapEndNanos(startNanos)));
     return new Route(Stream.concat(retained.stream(), reservations.stream()).toList(), hasStarted);
   }
 

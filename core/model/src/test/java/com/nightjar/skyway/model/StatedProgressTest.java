@@ -2,7 +2,6 @@ package com.nightjar.skyway.model;
 
 import static com.nightjar.skyway.model.TestPlans.AIRSPACE;
 import static com.nightjar.skyway.model.TestPlans.BASE_SECONDS;
-import static com.nightjar.skyway.model.TestPlans.CELLS;
 import static com.nightjar.skyway.model.TestPlans.createWindow;
 import static com.nightjar.skyway.model.TestPlans.getCells;
 import static org.assertj.core.api.Assertions.assertThat;

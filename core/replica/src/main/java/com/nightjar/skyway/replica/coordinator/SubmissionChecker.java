@@ -1,6 +1,5 @@
 package com.nightjar.skyway.replica.coordinator;
 
-import com.nightjar.skyway.model.StatedProgress;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Amendments;
 import com.nightjar.skyway.model.ArchivedRange;
@@ -19,6 +18,7 @@ import com.nightjar.skyway.model.PlanState;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.ShardMap;
+import com.nightjar.skyway.model.StatedProgress;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.replica.Query;
@@ -299,7 +299,10 @@ final class SubmissionChecker {
     Plan plan = submission.encodedPlan().decodePlan();
     List<Plan> contents = targets.stream().map(target -> target.plan().decodePlan()).toList();
     FilingDeadline progress = StatedProgress.findDeadline(plan, targets, airspace);
-    return new Result(targets, FilingDeadline.of(plan, contents, airspace).selectEarlier(progress.unixMicros(), progress.reason()))
+    return new Result(
+            targets,
+            FilingDeadline.of(plan, contents, airspace)
+                .selectEarlier(progress.unixMicros(), progress.reason()))
         .addCheck(() -> FreezeExit.validateExit(plan, contents, getNowNanos(), airspace))
         .addCheck(() -> Amendments.validateAsOf(plan, getNowNanos()));
   }

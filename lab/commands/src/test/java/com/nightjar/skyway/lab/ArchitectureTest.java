@@ -83,6 +83,27 @@ final class ArchitectureTest {
         .check(CLASSES);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "request,       configuration read filing flight closure feed admin",
+    "configuration, read filing flight closure feed admin",
+    "read,          filing flight closure feed admin",
+    "filing,        flight closure feed admin",
+    "closure,       flight feed admin",
+    "feed,          filing flight closure admin",
+    "admin,         flight closure feed",
+  })
+  void servicePackageUsesNoHigherPackage(String name, String higherNames) {
+    String forbiddenNames = higherNames + " service http grpc runtime";
+    noClasses()
+        .that()
+        .resideInAnyPackage(getPackages("server." + name))
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(getPackages(forbiddenNames.replaceAll("\\w+", "server.$0")))
+        .check(CLASSES);
+  }
+
   @Test
   void coordinatorAndSequencerUseNoStore() {
     noClasses()

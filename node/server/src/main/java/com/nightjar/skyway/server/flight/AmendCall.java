@@ -11,7 +11,6 @@ import com.nightjar.skyway.model.FreezeExit;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Reservation;
-import com.nightjar.skyway.server.service.CoordinateFields;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;

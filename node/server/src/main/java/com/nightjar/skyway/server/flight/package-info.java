@@ -1,4 +1,4 @@
-/** The calls that change a saved flight. */
+/** The calls that file a flight by coordinates, delay it, or change a saved one. */
 @NullMarked
 package com.nightjar.skyway.server.flight;
 

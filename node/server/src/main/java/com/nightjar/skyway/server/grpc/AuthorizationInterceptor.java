@@ -1,8 +1,8 @@
 package com.nightjar.skyway.server.grpc;
 
 import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.server.limits.BufferBudget;
 import com.nightjar.skyway.server.service.ApiServices;
-import com.nightjar.skyway.server.service.BufferBudget;
 import io.grpc.Context;
 import io.grpc.Contexts;
 import io.grpc.Metadata;

@@ -6,8 +6,8 @@ import com.google.protobuf.Message;
 import com.nightjar.skyway.api.Consistency;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.server.grpc.v1.SkywayProto;
-import com.nightjar.skyway.server.service.PageRequest;
-import com.nightjar.skyway.server.service.RequestContext;
+import com.nightjar.skyway.server.read.PageRequest;
+import com.nightjar.skyway.server.request.RequestContext;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

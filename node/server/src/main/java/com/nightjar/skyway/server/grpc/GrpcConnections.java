@@ -1,6 +1,6 @@
 package com.nightjar.skyway.server.grpc;
 
-import com.nightjar.skyway.server.service.BufferBudget;
+import com.nightjar.skyway.server.limits.BufferBudget;
 import com.nightjar.skyway.server.service.Sockets;
 import io.grpc.Attributes;
 import io.grpc.Grpc;

@@ -2,8 +2,8 @@ package com.nightjar.skyway.server.grpc;
 
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.server.grpc.v1.SkywayProto;
-import com.nightjar.skyway.server.service.Failures;
-import com.nightjar.skyway.server.service.UnknownPlanException;
+import com.nightjar.skyway.server.request.Failures;
+import com.nightjar.skyway.server.request.UnknownPlanException;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.StatusException;

@@ -1,7 +1,7 @@
 package com.nightjar.skyway.server.grpc;
 
 import com.nightjar.skyway.model.RequestException;
-import com.nightjar.skyway.server.service.BufferBudget;
+import com.nightjar.skyway.server.limits.BufferBudget;
 import com.nightjar.skyway.server.service.Sockets;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http2.Http2CodecUtil;

@@ -2,10 +2,10 @@ package com.nightjar.skyway.server.http;
 
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.server.limits.BufferBudget;
+import com.nightjar.skyway.server.request.Failures;
+import com.nightjar.skyway.server.request.RequestContext;
 import com.nightjar.skyway.server.security.Caller;
-import com.nightjar.skyway.server.service.BufferBudget;
-import com.nightjar.skyway.server.service.Failures;
-import com.nightjar.skyway.server.service.RequestContext;
 import com.nightjar.skyway.server.service.Sockets;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;

@@ -1,7 +1,7 @@
 package com.nightjar.skyway.server.http;
 
 import com.nightjar.skyway.model.RequestException;
-import com.nightjar.skyway.server.service.BufferBudget;
+import com.nightjar.skyway.server.limits.BufferBudget;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 

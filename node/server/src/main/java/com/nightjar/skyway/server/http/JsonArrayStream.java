@@ -2,8 +2,8 @@ package com.nightjar.skyway.server.http;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.nightjar.skyway.api.AnswerJson;
-import com.nightjar.skyway.server.service.ReadScheduler;
-import com.nightjar.skyway.server.service.RequestContext;
+import com.nightjar.skyway.server.request.ReadScheduler;
+import com.nightjar.skyway.server.request.RequestContext;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -4,7 +4,7 @@ import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.JsonInput;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.RequestException;
-import com.nightjar.skyway.server.service.PageRequest;
+import com.nightjar.skyway.server.read.PageRequest;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

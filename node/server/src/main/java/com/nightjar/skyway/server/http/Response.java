@@ -4,7 +4,7 @@ import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.AppliedSet;
 import com.nightjar.skyway.api.ErrorAnswer;
 import com.nightjar.skyway.model.RequestException;
-import com.nightjar.skyway.server.service.UnknownPlanException;
+import com.nightjar.skyway.server.request.UnknownPlanException;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import java.nio.ByteBuffer;

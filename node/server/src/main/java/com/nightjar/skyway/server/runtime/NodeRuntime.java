@@ -2,8 +2,8 @@ package com.nightjar.skyway.server.runtime;
 
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.replica.NodeStatus;
+import com.nightjar.skyway.server.configuration.ApiConfig;
 import com.nightjar.skyway.server.http.ApiServer;
-import com.nightjar.skyway.server.service.ApiConfig;
 import com.nightjar.skyway.server.transport.PeerListener;
 import com.nightjar.skyway.server.transport.PeerTls;
 import java.io.IOException;

@@ -1,4 +1,4 @@
-/** What HTTP and gRPC share: validation, authorization, calls to the replica, and the feed. */
+/** The assembly of the services that HTTP and gRPC share. */
 @NullMarked
 package com.nightjar.skyway.server.service;
 

@@ -11,7 +11,7 @@ import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.replica.ReplicaService;
-import com.nightjar.skyway.server.service.LayoutService;
+import com.nightjar.skyway.server.configuration.LayoutService;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

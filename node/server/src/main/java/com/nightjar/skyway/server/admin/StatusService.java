@@ -1,0 +1,202 @@
+package com.nightjar.skyway.server.admin;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.nightjar.skyway.api.AnswerJson;
+import com.nightjar.skyway.model.Topology;
+import com.nightjar.skyway.replica.NodeStatus;
+import com.nightjar.skyway.replica.ReplicaService;
+import com.nightjar.skyway.server.configuration.ApiConfig;
+import com.nightjar.skyway.server.filing.PlanService;
+import com.nightjar.skyway.server.filing.SubmissionMetrics;
+import com.nightjar.skyway.server.read.StatusAnswer;
+import com.nightjar.skyway.server.security.ApiSecurity;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reports on this node, and collects the reports of all nodes from their HTTP APIs, so that a
+ * browser needs to reach and trust only one node. It is thread-safe.
+ */
+public final class StatusService implements AutoCloseable {
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
+  private static final long MAX_REPORT_BYTES = 1 << 20;
+
+  /** Bounds the requests to each node, whatever the number of callers. */
+  private static final Duration MIN_COLLECTION_INTERVAL = Duration.ofSeconds(1);
+
+  /** The reports that were requested at {@code time}, in the order of the topology. */
+  public record ClusterStatus(String time, List<NodeReport> nodes) {}
+
+  /** A node's {@link StatusAnswer}, or the {@code error} that prevented it. */
+  public record NodeReport(String name, @Nullable JsonNode status, @Nullable String error) {}
+
+  private final ApiConfig config;
+  private final ReplicaService replica;
+  private final PlanService plans;
+  private final SubmissionMetrics submissions;
+  private final Executor workers;
+
+  /** Created at the first collection, because it has threads that most nodes never need. */
+  private @Nullable HttpClient client;
+
+  private @Nullable CompletableFuture<ClusterStatus> collection;
+  private long collectionStartNanos;
+
+  public StatusService(
+      ApiConfig config,
+      ReplicaService replica,
+      PlanService plans,
+      SubmissionMetrics submissions,
+      Executor workers) {
+    this.config = config;
+    this.replica = replica;
+    this.plans = plans;
+    this.submissions = submissions;
+    this.workers = workers;
+  }
+
+  public StatusAnswer getStatus() {
+    NodeStatus status = replica.getStatus();
+    return StatusAnswer.of(
+        config.getNode(),
+        status,
+        replica.getConfiguration().getVersion(),
+        submissions.addToMap(status.counters()),
+        plans.getVerdictLatency());
+  }
+
+  /**
+   * Returns a recent report of each node. Every authenticated caller may read a status, so callers
+   * share the result.
+   *
+   * @param authorization the caller's verified header, which is forwarded in a secure cluster
+   */
+  public synchronized CompletableFuture<ClusterStatus> collectStatuses(
+      @Nullable String authorization) {
+    long nowNanos = System.nanoTime();
+    if (collection == null
+        || (collection.isDone()
+            && nowNanos - collectionStartNanos >= MIN_COLLECTION_INTERVAL.toNanos())) {
+      collectionStartNanos = nowNanos;
+      collection =
+          CompletableFuture.supplyAsync(this::openClient, workers)
+              .thenCompose(httpClient -> requestReports(httpClient, authorization));
+    }
+    return collection.copy();
+  }
+
+  @Override
+  public synchronized void close() {
+    if (client != null) {
+      client.shutdownNow();
+    }
+  }
+
+  /** Only one collection runs at a time. The lock is not held during the slow creation. */
+  private HttpClient openClient() {
+    synchronized (this) {
+      if (client != null) {
+        return client;
+      }
+    }
+    HttpClient created = createClient(config.security());
+    synchronized (this) {
+      client = created;
+    }
+    return created;
+  }
+
+  private static HttpClient createClient(@Nullable ApiSecurity security) {
+    HttpClient.Builder builder =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .proxy(HttpClient.Builder.NO_PROXY);
+    try {
+      return (security == null
+              ? builder
+              : builder.sslContext(ApiSecurity.createClientContext(security.caCertificate())))
+          .build();
+    } catch (SSLException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private CompletableFuture<ClusterStatus> requestReports(
+      HttpClient httpClient, @Nullable String authorization) {
+    String time = Instant.now().toString();
+    List<CompletableFuture<NodeReport>> reports =
+        config.layouts().getServingLayout().topology().nodes().stream()
+            .map(node -> requestReport(httpClient, node, authorization))
+            .toList();
+    return CompletableFuture.allOf(reports.toArray(CompletableFuture[]::new))
+        .thenApply(
+            _ -> new ClusterStatus(time, reports.stream().map(CompletableFuture::join).toList()));
+  }
+
+  private CompletableFuture<NodeReport> requestReport(
+      HttpClient httpClient, Topology.Node node, @Nullable String authorization) {
+    if (node.equals(config.getNode())) {
+      return CompletableFuture.completedFuture(
+          new NodeReport(node.name(), AnswerJson.MAPPER.valueToTree(getStatus()), null));
+    }
+    boolean isSecure = config.security() != null;
+    String url = node.formatApiUrl(isSecure);
+    HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(url + "/v1/status"));
+    if (isSecure) {
+      request.header("Authorization", Objects.requireNonNull(authorization));
+    }
+    CompletableFuture<HttpResponse<byte[]>> exchange =
+        httpClient.sendAsync(
+            request.build(),
+            HttpResponse.BodyHandlers.limiting(
+                HttpResponse.BodyHandlers.ofByteArray(), MAX_REPORT_BYTES));
+    // HttpRequest's own timeout ends with the headers, and a paused node can stall in the body.
+    return exchange
+        .thenApply(response -> parseReport(node, response))
+        .orTimeout(REQUEST_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .exceptionally(failure -> {
+          exchange.cancel(true);
+          Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
+          return new NodeReport(
+              node.name(), null, "no answer from %s (%s)".formatted(url, describeFailure(cause)));
+        });
+  }
+
+  private static String describeFailure(Throwable cause) {
+    return switch (cause) {
+      case ConnectException _ -> "cannot connect";
+      case TimeoutException _ -> "timeout after %d s".formatted(REQUEST_TIMEOUT.toSeconds());
+      case SSLException _ -> "TLS failed: " + cause.getMessage();
+      default -> Objects.requireNonNullElse(cause.getMessage(), "the connection failed");
+    };
+  }
+
+  private static NodeReport parseReport(Topology.Node node, HttpResponse<byte[]> response) {
+    try {
+      JsonNode body = AnswerJson.MAPPER.readTree(response.body());
+      return response.statusCode() == 200
+          ? new NodeReport(node.name(), body, null)
+          : new NodeReport(
+              node.name(),
+              null,
+              "HTTP %d: %s".formatted(response.statusCode(), body.at("/error/message").asText()));
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+}

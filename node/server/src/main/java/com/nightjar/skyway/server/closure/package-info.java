@@ -1,0 +1,5 @@
+/** The repeatable call that closes an area. */
+@NullMarked
+package com.nightjar.skyway.server.closure;
+
+import org.jspecify.annotations.NullMarked;

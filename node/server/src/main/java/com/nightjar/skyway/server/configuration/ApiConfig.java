@@ -1,0 +1,56 @@
+package com.nightjar.skyway.server.configuration;
+
+import com.nightjar.skyway.model.Topology;
+import com.nightjar.skyway.server.cluster.Lineage;
+import com.nightjar.skyway.server.security.ApiSecurity;
+import java.time.Duration;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The settings of one node's APIs.
+ *
+ * @param originPosition the end of the history that the cluster took over from a predecessor
+ * @param security null in an insecure cluster
+ * @param eventLoopCount the most threads that parse requests
+ * @param idleTimeout how long a client may take to send a request or to accept a part of an answer
+ */
+public record ApiConfig(
+    LayoutService layouts,
+    long originPosition,
+    Supplier<Lineage> lineageSource,
+    String nodeName,
+    String listenHost,
+    @Nullable ApiSecurity security,
+    int eventLoopCount,
+    Duration idleTimeout) {
+
+  /** Creates the default settings. */
+  public ApiConfig(
+      LayoutService layouts,
+      long originPosition,
+      Supplier<Lineage> lineageSource,
+      String nodeName,
+      String listenHost,
+      @Nullable ApiSecurity security) {
+    this(
+        layouts,
+        originPosition,
+        lineageSource,
+        nodeName,
+        listenHost,
+        security,
+        Integer.getInteger(
+            "skyway.api.threads", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4)),
+        Duration.ofMinutes(2));
+  }
+
+  /** Returns the current lineage, whose last lost range grows at a restored cluster's start. */
+  public Lineage lineage() {
+    return lineageSource.get();
+  }
+
+  public Topology.Node getNode() {
+    return layouts.getServingLayout().findNode(nodeName).orElseThrow();
+  }
+}

@@ -1,0 +1,35 @@
+package com.nightjar.skyway.server.configuration;
+
+import com.nightjar.skyway.api.ClusterLayouts;
+import com.nightjar.skyway.api.Layout;
+import com.nightjar.skyway.api.LayoutProgress;
+import com.nightjar.skyway.api.LayoutStep;
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.LayoutEdit;
+import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.replica.ReplicaService;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+
+/** A node's layouts, and its part in changing them. The runtime implements it, thread-safely. */
+public interface LayoutService {
+  /** Returns the layout of the generation that takes requests. */
+  Layout getServingLayout();
+
+  /** Returns the successor's airspace once the handover is known. It only ever gains corridors. */
+  Airspace getAirspace();
+
+  ClusterLayouts getLayouts();
+
+  /** Returns the node's replicas by the id of their layout. */
+  Map<UUID, ReplicaService> getReplicasByLayout();
+
+  /** Returns the node's progress. It reads the disk. */
+  LayoutProgress readProgress();
+
+  CompletableFuture<Void> runStep(LayoutStep step);
+
+  /** Raises {@link RequestException} for a handover to a successor that is not ready. */
+  void checkEdit(long baseVersion, LayoutEdit edit);
+}

@@ -1,0 +1,110 @@
+package com.nightjar.skyway.server.configuration;
+
+import com.nightjar.skyway.model.Configuration;
+import com.nightjar.skyway.model.DamagedZones;
+import com.nightjar.skyway.model.EncodedPlan;
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PlanIdentity;
+import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.Zones;
+import com.nightjar.skyway.replica.NodeStatus;
+import com.nightjar.skyway.replica.ReadBound;
+import com.nightjar.skyway.replica.ReplicaService;
+import com.nightjar.skyway.server.request.RemovedPlans;
+import com.nightjar.skyway.server.request.ReplicaCalls;
+import com.nightjar.skyway.server.request.RequestContext;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps flights out of the zones in which a salvage may have lost plans. It is thread-safe. */
+public final class SalvageGuard {
+  private final ApiConfig config;
+  private final ReplicaService replica;
+  private final ReplicaCalls calls;
+
+  public SalvageGuard(ApiConfig config, ReplicaService replica, ReplicaCalls calls) {
+    this.config = config;
+    this.replica = replica;
+    this.calls = calls;
+  }
+
+  /** Returns a token that covers {@code position}. That of a kept plan would count as lost. */
+  public String formatSession(long position) {
+    boolean isLost =
+        position < config.originPosition()
+            && config.lineage().findSalvagePosition(position) != Positions.ORIGIN;
+    return Positions.formatPosition(isLost ? replica.getClockPosition() : position);
+  }
+
+  /**
+   * Refuses a lost plan of which a later version is kept, and a new ordinary flight in a damaged
+   * zone. It returns null if {@code plan} needs no check.
+   */
+  public @Nullable CompletableFuture<?> startFilingCheck(
+      RequestContext context, Plan plan, EncodedPlan encoded) {
+    List<PlanId> ids =
+        context.isResent()
+            ? PlanIdentity.listLookupIds(encoded, config.layouts().getAirspace())
+            : List.of(encoded.id());
+    for (PlanId id : ids) {
+      if (getRestoredConfiguration().isLostAndReplaced(id)) {
+        throw RequestException.createInvalid(
+            "a salvage lost plan %s but kept a plan that replaces it, so it is not filed again",
+            id);
+      }
+    }
+    if (context.isResent() || plan.isEmergency() || !mayBeDamaged(encoded.id(), plan)) {
+      return null;
+    }
+    return RemovedPlans.readPlansOrStubs(
+            calls,
+            context,
+            PlanIdentity.listLookupIds(encoded, config.layouts().getAirspace()),
+            ReadBound.ofSession(context.session()))
+        .thenAccept(saved -> {
+          if (saved.isEmpty() && mayBeDamaged(encoded.id(), plan)) {
+            throw createRefusal(
+                "only emergencies and lost flights, sent with resent=true, are filed there");
+          }
+        });
+  }
+
+  public boolean mayLackTargets() {
+    return replica.getConfiguration().mayLackTargets();
+  }
+
+  /** It follows a read, so that this node has the configuration of the cluster's origin. */
+  public void checkClearance(PlanId id, Plan flight) {
+    if (mayBeDamaged(id, flight)) {
+      throw createRefusal("no flight is cleared there");
+    }
+  }
+
+  private Configuration getRestoredConfiguration() {
+    if (config.originPosition() != Positions.ORIGIN
+        && replica.getConfigurationThrough() < config.originPosition()) {
+      throw NodeStatus.createNotServingError("it has not loaded the restored plans");
+    }
+    return replica.getConfiguration();
+  }
+
+  private boolean mayBeDamaged(PlanId id, Plan plan) {
+    DamagedZones damage = getRestoredConfiguration().getDamagedZones();
+    return !damage.equals(DamagedZones.NONE)
+        && !plan.reservations().isEmpty()
+        && IntStream.of(Zones.listPlanZones(id, plan, List.of(), config.layouts().getAirspace()))
+            .anyMatch(damage::containsZone);
+  }
+
+  private static RequestException createRefusal(String consequence) {
+    return new RequestException(
+        ErrorCode.UNAVAILABLE,
+        "the flight touches a damaged zone, in which a salvage may have lost plans; until the authority releases it, "
+            + consequence);
+  }
+}

@@ -1,0 +1,154 @@
+package com.nightjar.skyway.server.flight;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.nightjar.skyway.api.AlternativesAnswer;
+import com.nightjar.skyway.api.ClearanceAnswer;
+import com.nightjar.skyway.api.FlightAnswer;
+import com.nightjar.skyway.importer.CoordinateConverter;
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.server.configuration.SalvageGuard;
+import com.nightjar.skyway.server.filing.PlanService;
+import com.nightjar.skyway.server.read.ClearanceReader;
+import com.nightjar.skyway.server.request.ReadScheduler;
+import com.nightjar.skyway.server.request.ReplicaCalls;
+import com.nightjar.skyway.server.request.RequestContext;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+
+/**
+ * An operator's calls around one flight: coordinates, alternatives and the check before take-off.
+ */
+public final class FlightService {
+  public static final long DEFAULT_MAX_DELAY_SECONDS = 1800;
+
+  /** A client may assume after a minute that a flight which it cannot find was not filed. */
+  private static final long MAX_CONVERSION_WAIT_MILLIS = 30_000;
+
+  private final Supplier<Airspace> airspace;
+  private final ReplicaCalls replica;
+  private final ReadScheduler scheduler;
+  private final PlanService plans;
+  private final Executor workers;
+  private final ClearanceReader clearances;
+  private final AlternativeFinder alternatives;
+
+  public FlightService(
+      SalvageGuard salvage,
+      Supplier<Airspace> airspace,
+      ReplicaCalls replica,
+      ReadScheduler scheduler,
+      PlanService plans,
+      Executor workers) {
+    this.airspace = airspace;
+    this.replica = replica;
+    this.scheduler = scheduler;
+    this.plans = plans;
+    this.workers = workers;
+    clearances = new ClearanceReader(salvage, airspace, replica);
+    alternatives = new AlternativeFinder(airspace, replica, plans);
+  }
+
+  /** Converts the coordinates. The same request always gives the same plan. */
+  public CompletableFuture<FlightAnswer> convertFlight(
+      RequestContext context, FlightRequest request) {
+    context.caller().authorizeReading();
+    JsonNode coordinates = request.coordinates();
+    if (coordinates == null) {
+      PlanValidator.validatePlan(request.plan(), airspace.get());
+      return CompletableFuture.completedFuture(new FlightAnswer(null, request.plan(), List.of()));
+    }
+    return runConversion(
+        context,
+        () -> {
+          CoordinateConverter.Result result =
+              CoordinateConverter.convertToReservations(
+                  coordinates, airspace.get(), request.options());
+
+          Plan plan =
+              request
+                  .plan()
+                  .withEffects(
+                      result.reservations(),
+                      request.plan().constraints(),
+                      request.plan().replaces());
+          PlanValidator.validatePlan(plan, airspace.get());
+          return new FlightAnswer(null, plan, result.warnings(), 0, result.takeOff());
+        });
+  }
+
+  /** Runs {@code conversion} on a worker, in the caller's share of the scheduler. */
+  public <T> CompletableFuture<T> runConversion(RequestContext context, Supplier<T> conversion) {
+    AtomicLong costNanos = new AtomicLong();
+    return scheduler.runStep(
+        context.account(),
+        /* isContinuation= */ false,
+        () ->
+            CompletableFuture.supplyAsync(
+                () -> {
+                  context.requireOpen();
+                  if (context.getRemainingMillis(MAX_CONVERSION_WAIT_MILLIS) == 0) {
+                    throw new RequestException(
+                        ErrorCode.OVERLOADED,
+                        "the conversion waited over %d ms behind the operator's reads; the plan is not saved"
+                            .formatted(MAX_CONVERSION_WAIT_MILLIS));
+                  }
+                  long startNanos = System.nanoTime();
+                  T result = conversion.get();
+                  costNanos.set(System.nanoTime() - startNanos);
+                  return result;
+                },
+                workers),
+        _ -> costNanos.get());
+  }
+
+  public CompletableFuture<FlightAnswer> submitFlight(
+      RequestContext context, FlightRequest request, long waitMillis) {
+    return convertFlight(context, request)
+        .thenComposeAsync(
+            flight -> plans.submitPlan(context, flight.plan(), waitMillis, flight::withVerdict),
+            context.executor());
+  }
+
+  /** Files the flight at the shortest delay that fits. */
+  public CompletableFuture<FlightAnswer> submitDelayedFlight(
+      RequestContext context, FlightRequest request, long maxDelaySeconds) {
+    Airspace current = airspace.get();
+    PlanValidator.requireRange(
+        "max_delay_seconds",
+        maxDelaySeconds,
+        0,
+        current.getSlotStartSeconds(DelayedFiling.MAX_DELAY_SLOT_COUNT));
+    if (!request.plan().replaces().isEmpty() || !request.plan().constraints().isEmpty()) {
+      throw RequestException.createInvalid(
+          "max_delay_seconds is set, expected a new flight without replaces and constraints");
+    }
+    return convertFlight(context, request)
+        .thenCompose(flight ->
+            scheduler.encodeOutput(
+                context,
+                () -> {
+                  context.caller().authorizeFiling(flight.plan());
+                  return new DelayedFiling(
+                      current, replica, plans, alternatives, context, flight, maxDelaySeconds);
+                },
+                _ -> 0))
+        .thenCompose(DelayedFiling::submitFlight);
+  }
+
+  public CompletableFuture<AlternativesAnswer> findAlternatives(
+      RequestContext context, Plan flight, long maxDelaySeconds) {
+    return alternatives.findAlternatives(context, flight, maxDelaySeconds);
+  }
+
+  public CompletableFuture<ClearanceAnswer> confirmFlight(RequestContext context, PlanId id) {
+    return clearances.confirmFlight(context, id);
+  }
+}

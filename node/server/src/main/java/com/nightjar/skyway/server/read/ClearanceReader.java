@@ -1,0 +1,201 @@
+package com.nightjar.skyway.server.read;
+
+import com.nightjar.skyway.api.AreaRequest;
+import com.nightjar.skyway.api.ClearanceAnswer;
+import com.nightjar.skyway.api.ClearanceAnswer.Denial;
+import com.nightjar.skyway.api.ClosedArea;
+import com.nightjar.skyway.api.Consistency;
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.Closures;
+import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.FlightStarts;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PlanParts;
+import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.Status;
+import com.nightjar.skyway.model.Window;
+import com.nightjar.skyway.replica.Query;
+import com.nightjar.skyway.replica.ReadBound;
+import com.nightjar.skyway.replica.ReadResult;
+import com.nightjar.skyway.server.configuration.SalvageGuard;
+import com.nightjar.skyway.server.request.Disclosure;
+import com.nightjar.skyway.server.request.RemovedPlans;
+import com.nightjar.skyway.server.request.ReplicaCalls;
+import com.nightjar.skyway.server.request.RequestContext;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers whether a flight may take off now.
+ *
+ * <p>No time bounds the commit of a withdrawal, but with {@code unless_started} its position is at
+ * or below the flight's {@link FlightStarts#getClearanceNanos clearance time}. A flight is cleared
+ * only by a read whose {@code through} covers that time. Nothing appears later at or below {@code
+ * through}, so no such withdrawal can follow a clearance.
+ */
+public final class ClearanceReader {
+  private final Supplier<Airspace> airspace;
+  private final ReplicaCalls replica;
+  private final SalvageGuard salvage;
+  private final ClosureFinder closures;
+
+  public ClearanceReader(SalvageGuard salvage, Supplier<Airspace> airspace, ReplicaCalls replica) {
+    this.airspace = airspace;
+    this.replica = replica;
+    this.salvage = salvage;
+    closures = new ClosureFinder(airspace, replica);
+  }
+
+  /** Answers at a position that a majority of every shard along the flight has confirmed. */
+  public CompletableFuture<ClearanceAnswer> confirmFlight(RequestContext context, PlanId id) {
+    context.caller().authorizeReading();
+    ReadBound latest = context.withConsistency(Consistency.LATEST).getBound();
+    CompletableFuture<ClearanceAnswer> clearance =
+        replica
+            .readDecidedPlans(context, List.of(id), latest)
+            .thenCompose(found -> {
+              DecidedPlan decided = found.get(id);
+              if (decided == null) {
+                throw new RequestException(ErrorCode.NOT_FOUND, "no decided plan has id " + id);
+              }
+              context.caller().authorizeReading(decided);
+              return confirmPlan(context, decided, decided.plan().decodePlan());
+            });
+    return RemovedPlans.reportRemoval(replica, context, id, clearance);
+  }
+
+  /** Yields the other plans' closures over the rest of {@code flight}, which has not ended. */
+  public CompletableFuture<ReadResult<List<ClosedArea>>> findCrossedClosures(
+      RequestContext context, PlanId id, Plan flight, ReadBound bound) {
+    Window window = Objects.requireNonNull(flight.findFlightWindow());
+    long startNanos =
+        Math.clamp(replica.getTimeNanos(), window.startNanos(), window.endNanos() - 1);
+    return closures
+        .findClosures(
+            context,
+            new AreaRequest(PlanParts.listCells(flight), new Window(startNanos, window.endNanos())),
+            bound,
+            closure -> Closures.coversFlight(closure, flight, airspace.get()))
+        .thenApply(result ->
+            new ReadResult<>(
+                result.through(),
+                result.value().stream().filter(area -> !area.plan().equals(id)).toList()));
+  }
+
+  private CompletableFuture<ClearanceAnswer> confirmPlan(
+      RequestContext context, DecidedPlan decided, Plan flight) {
+    Window window = flight.findFlightWindow();
+    long nowNanos = replica.getTimeNanos();
+    Denial ownDenial = findOwnDenial(decided, flight, nowNanos);
+    if (window == null || ownDenial != null) {
+      ReadBound latest = new ReadBound(context.session(), ReadBound.Mode.LATEST);
+      return createAnswer(context, decided, flight, latest, ownDenial, List.of());
+    }
+    boolean isEarly = nowNanos <= FlightStarts.getClearanceNanos(window.startNanos());
+    // A read just after the deadline waits for it, unless positions lag and would take too long.
+    long minPosition =
+        isEarly || replica.hasClockLag()
+            ? Positions.ORIGIN
+            : Positions.createPosition(getDeadlineMicros(window) + 1, 0);
+    ReadBound bound =
+        new ReadBound(Math.max(context.session(), minPosition), ReadBound.Mode.LATEST);
+    return findCrossedClosures(context, decided.getId(), flight, bound)
+        .thenCompose(result -> {
+          Denial denialIfOpen = isEarly ? Denial.TOO_EARLY : null;
+          boolean isOpen = result.value().isEmpty() || flight.isEmergency();
+          return createAnswer(
+              context,
+              decided,
+              flight,
+              ReadBound.ofExact(result.through()),
+              isOpen ? denialIfOpen : Denial.CLOSED,
+              result.value());
+        });
+  }
+
+  /** Returns the denial that depends on no other plan, if there is one. */
+  private static @Nullable Denial findOwnDenial(DecidedPlan decided, Plan flight, long nowNanos) {
+    if (decided.verdict().status() != Status.ADMITTED) {
+      return Denial.NOT_ADMITTED;
+    }
+    if (!(flight.findFlightWindow() instanceof Window window)) {
+      return Denial.NO_RESERVATIONS;
+    }
+    if (window.endNanos() <= nowNanos) {
+      return Denial.ENDED;
+    }
+    return flight.options().annotations().flightParts().isEmpty() ? null : Denial.UNMERGED_PART;
+  }
+
+  /** {@code denialIfActive} applies unless the plan is replaced at {@code bound}. */
+  private CompletableFuture<ClearanceAnswer> createAnswer(
+      RequestContext context,
+      DecidedPlan decided,
+      Plan flight,
+      ReadBound bound,
+      @Nullable Denial denialIfActive,
+      List<ClosedArea> closed) {
+    PlanId id = decided.getId();
+    Window window = flight.findFlightWindow();
+    Instant validFrom =
+        window == null
+            ? null
+            : Instant.EPOCH.plusNanos(FlightStarts.getClearanceNanos(window.startNanos()));
+    return replica
+        .runQuery(context, new Query.PlanById(id), bound)
+        .thenCompose(result -> {
+          PlanId replacedBy = result.value().replacedBy();
+          Denial denial = replacedBy == null ? denialIfActive : Denial.REPLACED;
+          if (denial == null || denial == Denial.TOO_EARLY) {
+            salvage.checkClearance(id, flight);
+          }
+          if (denial == null) {
+            requireCoveredDeadline(id, Objects.requireNonNull(window), result.through());
+          }
+          CompletableFuture<@Nullable PlanId> replacement =
+              new Disclosure(airspace, replica).redactReplacement(context, replacedBy);
+          // The closures hold at one position, so the chain must neither lower nor raise it.
+          return AmendmentChain.followChain(
+                  replica,
+                  context.consistency() == Consistency.LOCAL
+                      ? context.withConsistency(Consistency.DEFAULT)
+                      : context,
+                  replacedBy == null ? null : id,
+                  result.through())
+              .thenCompose(chain ->
+                  chain.getThrough() > result.through()
+                      ? confirmPlan(context.withSession(chain.getThrough()), decided, flight)
+                      : replacement.thenApply(visibleReplacement ->
+                          new ClearanceAnswer(
+                              id,
+                              denial == null,
+                              denial,
+                              visibleReplacement,
+                              chain.current(),
+                              validFrom,
+                              closed,
+                              chain.appliedSet())));
+        });
+  }
+
+  private void requireCoveredDeadline(PlanId id, Window window, long through) {
+    if (!replica.coversAllAttempts(through, getDeadlineMicros(window))) {
+      throw new RequestException(
+          ErrorCode.UNAVAILABLE,
+          "positions lag behind the time, so a withdrawal of flight %s may still be saved; ask again"
+              .formatted(id));
+    }
+  }
+
+  private static long getDeadlineMicros(Window flightWindow) {
+    return TimeUnit.NANOSECONDS.toMicros(FlightStarts.getClearanceNanos(flightWindow.startNanos()));
+  }
+}

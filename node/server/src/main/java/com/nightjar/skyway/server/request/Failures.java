@@ -1,0 +1,33 @@
+package com.nightjar.skyway.server.request;
+
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.RequestException;
+import java.util.concurrent.CompletionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Interprets the exception of a failed future. */
+public final class Failures {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Failures.class);
+
+  private Failures() {}
+
+  /** Returns the failure to report. A defect is logged, and claims nothing about the outcome. */
+  public static RequestException getRequestException(Throwable failure) {
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    if (cause instanceof RequestException exception) {
+      return exception;
+    }
+    LOGGER.error("A request failed unexpectedly", failure);
+    return new RequestException(ErrorCode.OUTCOME_UNKNOWN, "internal error; see the node's log");
+  }
+
+  /** Once a request may have saved a plan, no failure of it may be reported as a refusal. */
+  public static RequestException getWriteFailure(Throwable failure, boolean mayHaveSavedPlan) {
+    RequestException error = getRequestException(failure);
+    return mayHaveSavedPlan && error.getCode() != ErrorCode.OUTCOME_UNKNOWN
+        ? new RequestException(
+            ErrorCode.OUTCOME_UNKNOWN, error.getMessage() + "; send the same request again")
+        : error;
+  }
+}

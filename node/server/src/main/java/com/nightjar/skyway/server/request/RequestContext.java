@@ -1,0 +1,141 @@
+package com.nightjar.skyway.server.request;
+
+import com.nightjar.skyway.api.Consistency;
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.replica.ReadBound;
+import com.nightjar.skyway.server.limits.BufferBudget;
+import com.nightjar.skyway.server.security.Caller;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What every call knows about its request.
+ *
+ * @param session the session token, or {@link Positions#ORIGIN}
+ * @param executor runs the short steps that follow the replica's answer, which must not run on the
+ *     replica's thread. It rejects no task
+ * @param account the share of the {@link ReadScheduler} that pays for the request. Only the names
+ *     of internal accounts contain NUL
+ * @param arrivalNanos the {@link System#nanoTime} at which the request arrived
+ * @param answerLease holds the memory of the answer, and is closed once that is sent or the client
+ *     has left. It is null for work without a client
+ * @param isResent whether the request states that a salvage has lost its plan
+ */
+public record RequestContext(
+    Caller caller,
+    long session,
+    Executor executor,
+    Consistency consistency,
+    String account,
+    long arrivalNanos,
+    BufferBudget.@Nullable Lease answerLease,
+    boolean isResent) {
+  /** Creates the context of work that starts now. */
+  public RequestContext(
+      Caller caller, long session, Executor executor, Consistency consistency, String account) {
+    this(
+        caller,
+        session,
+        executor,
+        consistency,
+        account,
+        System.nanoTime(),
+        null,
+        /* isResent= */ false);
+  }
+
+  public RequestContext(Caller caller, long session, Executor executor, long arrivalNanos) {
+    this(caller, session, executor, arrivalNanos, null);
+  }
+
+  public RequestContext(
+      Caller caller,
+      long session,
+      Executor executor,
+      long arrivalNanos,
+      BufferBudget.@Nullable Lease answerLease) {
+    this(
+        caller,
+        session,
+        executor,
+        Consistency.DEFAULT,
+        getAccount(caller),
+        arrivalNanos,
+        answerLease,
+        /* isResent= */ false);
+  }
+
+  public static String getAccount(Caller caller) {
+    return Objects.requireNonNullElse(caller.operator(), "").replace('\0', ' ');
+  }
+
+  public RequestContext withConsistency(Consistency newConsistency) {
+    return new RequestContext(
+        caller, session, executor, newConsistency, account, arrivalNanos, answerLease, isResent);
+  }
+
+  public RequestContext withResent(boolean newIsResent) {
+    return newIsResent == isResent
+        ? this
+        : new RequestContext(
+            caller,
+            session,
+            executor,
+            consistency,
+            account,
+            arrivalNanos,
+            answerLease,
+            newIsResent);
+  }
+
+  public RequestContext withSession(long newSession) {
+    return new RequestContext(
+        caller, newSession, executor, consistency, account, arrivalNanos, answerLease, isResent);
+  }
+
+  /** Returns what is left of {@code waitMillis}, counted from the request's arrival. */
+  public long getRemainingMillis(long waitMillis) {
+    return Math.max(
+        0, waitMillis - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - arrivalNanos));
+  }
+
+  /** States that the answer now holds {@code byteCount}, or raises {@link RequestException}. */
+  public void reserveAnswer(long byteCount) {
+    if (answerLease != null && byteCount > BufferBudget.MAX_SMALL_BYTES) {
+      answerLease.reserveAnswer(account, byteCount);
+    }
+  }
+
+  /** Ends a read whose client has left or has lost its access. */
+  public void requireOpen() {
+    if (answerLease != null) {
+      answerLease.requireOpen();
+    }
+    caller.accessCheck().run();
+  }
+
+  public ReadBound getBound() {
+    return new ReadBound(
+        session,
+        consistency == Consistency.LATEST ? ReadBound.Mode.LATEST : ReadBound.Mode.AT_LEAST);
+  }
+
+  /** Precedes an answer that reports a plan as active or absent. */
+  public void requireCurrent(boolean isStale) {
+    if (isStale && consistency != Consistency.LOCAL) {
+      throw new RequestException(
+          ErrorCode.UNAVAILABLE,
+          "the node has lost touch with a majority, or a plan that concerns the read stays undecided, so its plans may be out of date; ask another region, or pass consistency=local");
+    }
+  }
+
+  public static long parseSession(String fieldName, @Nullable String token) {
+    return token == null || token.isEmpty()
+        ? Positions.ORIGIN
+        : Positions.parsePosition(fieldName, token);
+  }
+}

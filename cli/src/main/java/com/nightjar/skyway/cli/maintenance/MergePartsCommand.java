@@ -83,6 +83,10 @@ public final class MergePartsCommand implements Callable<Integer> {
       throw RequestException.createInvalid(
           "another part is missing, withdrawn or ambiguous; the operator must replace or cancel these plans");
     }
+    if (group.basis() == PartGroup.Basis.AMBIGUOUS) {
+      throw RequestException.createInvalid(
+          "several flights have this reference, and the stored plans do not state which parts belong together; the operator must cancel the flights that are not flown, or replace each flight's parts by one plan");
+    }
     Plan union = group.createUnion(readTimeNanos(reader), reader.getAirspace());
     String groupId = group.getFirstPart().id().toString();
     if (group.basis() == PartGroup.Basis.INFERRED && !confirmedIds.contains(groupId)) {

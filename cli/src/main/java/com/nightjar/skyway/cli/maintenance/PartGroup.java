@@ -1,5 +1,10 @@
 package com.nightjar.skyway.cli.maintenance;
 
+import java.util.stream.Stream;
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
+import java.time.Instant;
+import com.nightjar.skyway.model.FreezeExit;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Constraint;
@@ -37,8 +42,15 @@ record PartGroup(String reference, List<Part> parts, Basis basis) {
     LINKED,
     /** Only their references and shapes relate them, so they may be separate plans. */
     INFERRED,
+    /** The parts belong to several flights, and no stored field assigns them. */
+    AMBIGUOUS,
     /** Another part was never admitted, is withdrawn, or cannot be told from a second copy. */
     INCOMPLETE
+  }
+
+  /** The flight keeps the reference of its first part's active version. */
+  static PartGroup ofFlight(List<Part> parts, Basis basis) {
+    return new PartGroup(parts.getFirst().plan().reference(), parts, basis);
   }
 
   Part getFirstPart() {
@@ -62,11 +74,11 @@ record PartGroup(String reference, List<Part> parts, Basis basis) {
 
   /** Returns the plan that replaces the parts, or raises {@link RequestException} if none can. */
   Plan createUnion(long nowNanos, Airspace airspace) {
-    List<Plan> headers =
-        parts.stream().map(part -> createHeader(part.plan(), airspace)).distinct().toList();
+    FreezeExit exit = selectExit(nowNanos, airspace);
+List<Plan> headers = parts.stream().map(part -> createHeader(part.plan(), exit, airspace)).distinct().toList();
     if (headers.size() > 1) {
       throw RequestException.createInvalid(
-          "the parts differ in units, noise_db, emergency or exit");
+          "the parts differ in units, noise_db or emergency; the operator must replace them by one plan");
     }
     Plan union =
         headers
@@ -79,7 +91,27 @@ record PartGroup(String reference, List<Part> parts, Basis basis) {
     return union;
   }
 
-  private Plan createHeader(Plan part, Airspace airspace) {
+  /**
+   * Returns the latest exit. Only the part that was being flown states it, and every amendment of
+   * that part must repeat it until it expires.
+   */
+  private @Nullable FreezeExit selectExit(long nowNanos, Airspace airspace) {
+    List<FreezeExit> exits =
+        parts.stream()
+            .flatMap(part -> Stream.ofNullable(part.plan().options().exit()))
+            .map(exit -> exit.withCurrent(null))
+            .distinct()
+            .sorted(Comparator.comparingLong(FreezeExit::timeNanos).reversed())
+            .toList();
+    if (exits.size() > 1 && nowNanos < exits.get(1).getExpiryNanos(airspace)) {
+      throw RequestException.createInvalid(
+          "the parts have different exits that have not expired, and a plan has only one; run the command again after %s",
+          Instant.EPOCH.plusNanos(exits.get(1).getExpiryNanos(airspace)));
+    }
+    return exits.isEmpty() ? null : exits.getFirst();
+  }
+
+  private Plan createHeader(Plan part, @Nullable FreezeExit exit, Airspace airspace) {
     // A node keeps the amendment of a silent flight silent if it states 0 dB.
     int noiseDb = part.getCountedNoiseDb(airspace) == Noise.SILENT ? 0 : part.noiseDb();
     return new Plan(
@@ -91,7 +123,7 @@ record PartGroup(String reference, List<Part> parts, Basis basis) {
         List.of(),
         List.of(),
         List.of(),
-        new Plan.Options(RuleVersion.CURRENT, part.options().exit(), null, false));
+        new Plan.Options(RuleVersion.CURRENT, exit, null, false));
   }
 
   private List<Constraint> mergeConstraints(long minStartNanos) {

@@ -39,9 +39,6 @@ import org.jspecify.annotations.Nullable;
 final class PartGroupFinder {
   private static final int PAGE_PLAN_COUNT = 10_000;
 
-  /** A flight continued in another plan once a cell's layers no longer fit this many triples. */
-  private static final int PART_TRIPLE_COUNT = 10_000;
-
   private static final Pattern NUMBERED_REFERENCE =
       Pattern.compile("(?s)(.+) \\((\\d{1,4})/(\\d{1,4})\\)");
 
@@ -101,7 +98,7 @@ final class PartGroupFinder {
             .add(
                 new NumberedPart(Integer.parseInt(numbered.group(2)), new Part(listed.id(), plan)));
       }
-    } else if (!getLinks(plan).isEmpty() || isFull(plan)) {
+    } else if (!getLinks(plan).isEmpty() || UnlinkedParts.isFull(plan, airspace)) {
       flightLabels.add(new Label(plan.operator(), plan.reference()));
       if (isActive && !getLinks(plan).isEmpty()) {
         linkedParts.add(new Part(listed.id(), plan));
@@ -152,9 +149,8 @@ final class PartGroupFinder {
     }
   }
 
-  /** The flight keeps the reference of its first part's active version. */
   private void addFlight(List<Part> parts, Basis basis) {
-    groups.add(new PartGroup(parts.getFirst().plan().reference(), parts, basis));
+    groups.add(PartGroup.ofFlight(parts, basis));
   }
 
   private boolean isUngrouped(List<Part> parts) {
@@ -184,55 +180,15 @@ final class PartGroupFinder {
   }
 
   private void addUnlinkedFlights(List<ListedPlan> saved) {
-    List<ListedPlan> candidates =
-        saved.stream()
-            .filter(listed ->
-                getLinks(getPlan(listed)).isEmpty() && getPlan(listed).replaces().isEmpty())
-            .sorted(Comparator.comparing(listed -> listed.status() != PlanStatus.ADMITTED))
-            .toList();
-    List<ListedPlan> fullParts =
-        candidates.stream().filter(listed -> isFull(getPlan(listed))).toList();
-    for (ListedPlan first : fullParts) {
-      if (fullParts.stream().anyMatch(other -> isContinuedBy(other, first))) {
-        continue;
-      }
-      List<ListedPlan> chain = followChain(first, candidates);
-      List<Part> versions =
-          chain.stream()
-              .flatMap(listed -> Stream.ofNullable(findLastVersion(listed, List.of())))
-              .filter(PartGroupFinder::hasReservations)
-              .toList();
-      List<Part> parts = versions.stream().distinct().toList();
-      boolean isComplete = versions.size() == chain.size() && !isFull(getPlan(chain.getLast()));
-      if (chain.size() > 1 && parts.size() > (isComplete ? 1 : 0) && isUngrouped(parts)) {
-        addFlight(parts, isComplete ? Basis.INFERRED : Basis.INCOMPLETE);
+    for (PartGroup group : new UnlinkedParts(saved, this::findActiveVersion, airspace).listGroups()) {
+      if (isUngrouped(group.parts())) {
+        groups.add(group);
       }
     }
   }
 
-  private List<ListedPlan> followChain(ListedPlan first, List<ListedPlan> candidates) {
-    List<ListedPlan> chain = new ArrayList<>();
-    for (Optional<ListedPlan> next = Optional.of(first); next.isPresent(); ) {
-      chain.add(next.get());
-      next =
-          next.filter(last -> isFull(getPlan(last)))
-              .flatMap(last ->
-                  candidates.stream()
-                      .filter(other -> isContinuedBy(last, other) && !chain.contains(other))
-                      .findFirst());
-    }
-    return chain;
-  }
-
-  /** A flight was split between two slots or within one. */
-  private boolean isContinuedBy(ListedPlan previous, ListedPlan next) {
-    if (getPlan(previous).findFlightWindow() instanceof Window earlier
-        && getPlan(next).findFlightWindow() instanceof Window later
-        && !previous.id().equals(next.id())) {
-      long overlapSlotCount = airspace.getEndSlot(earlier) - airspace.getStartSlot(later);
-      return overlapSlotCount == 0 || overlapSlotCount == 1;
-    }
-    return false;
+  private @Nullable Part findActiveVersion(ListedPlan listed) {
+    return findLastVersion(listed, List.of()) instanceof Part part && hasReservations(part) ? part : null;
   }
 
   /** Two imports of one zone have the same references, and usually different windows. */
@@ -290,12 +246,6 @@ final class PartGroupFinder {
         .flatMap(group -> group.parts().stream())
         .map(Part::id)
         .collect(Collectors.toSet());
-  }
-
-  private boolean isFull(Plan plan) {
-    long tripleCount = PlanSize.countTriples(plan.reservations(), airspace);
-    return tripleCount <= PART_TRIPLE_COUNT
-        && tripleCount + airspace.getConfig().layerCount() > PART_TRIPLE_COUNT;
   }
 
   private static boolean hasReservations(Part part) {

@@ -1,5 +1,7 @@
 package com.nightjar.skyway.cli.maintenance;
 
+import java.util.ArrayList;
+import com.nightjar.skyway.model.FreezeExit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.api.PlanAnswer;
@@ -112,6 +114,100 @@ class MergePartsTest extends ArchiveFixture {
     }
   }
 
+  @Test
+  void mergesFlightWhoseFirstPartAloneHasAnExit() throws Exception {
+    List<Plan> parts = linkParts(createParts("exit", 40, 1));
+    List<PlanId> ids = new ArrayList<>(addPlans(parts));
+    FreezeExit exit = createExit(40, startSeconds + 60);
+    ids.set(0, addExit(parts.getFirst(), ids.getFirst(), exit));
+    List<Plan> otherParts = linkParts(createParts("two exits", 41, 1));
+    List<PlanId> otherIds = addPlans(otherParts);
+    FreezeExit earlierExit = createExit(41, startSeconds + 7080);
+    addExit(otherParts.get(0), otherIds.get(0), earlierExit);
+    addExit(otherParts.get(1), otherIds.get(1), createExit(41, startSeconds + 7140));
+    BackupFile.writeFile(directory.resolve("split"), history);
+    try (TestCluster cluster = restoreCluster("source", "split", 1, 2)) {
+      assertThat(runMerge("--confirm=" + otherIds.getFirst()))
+          .contains(
+              "Merged 1 of 2",
+              "again after " + Instant.EPOCH.plusNanos(earlierExit.getExpiryNanos(AIRSPACE)));
+
+      assertThat(readUnion(cluster.client, ids).options().exit()).isEqualTo(exit);
+    }
+  }
+
+  @Test
+  void listsEveryActivePartOfUnlinkedFlightAndItsExtension() throws Exception {
+    List<PlanId> extended = addPlans(createExtendedParts("extended", 40, 1));
+    List<PlanId> cancelled = new ArrayList<>(addPlans(createExtendedParts("cancelled", 41, 1)));
+    addCancellation("acme", cancelled.remove(1));
+    // Five units exceed the capacity, so the extension's last part is excluded.
+    List<PlanId> failed = addPlans(createExtendedParts("failed", 42, 5));
+    List<PlanId> replaced = addReplacingExtension(createExtendedParts("replaced", 43, 1));
+    List<PlanId> truncated = addReplacingExtension(createExtendedParts("truncated", 44, 5));
+    BackupFile.writeFile(directory.resolve("split"), history);
+    try (TestCluster cluster = restoreCluster("source", "split", 1, 2)) {
+      String confirmation =
+          Stream.of(extended, cancelled, failed, replaced, truncated)
+              .map(ids -> ids.getFirst().toString())
+              .collect(Collectors.joining(",", "--confirm=", ""));
+
+      assertThat(runMerge(confirmation)).contains("Merged 4 of 6");
+
+      for (List<PlanId> ids : List.of(extended, cancelled, failed.subList(0, 2), replaced)) {
+        readUnion(cluster.client, ids);
+      }
+      assertThat(runMerge(confirmation))
+          .contains("Merged 0 of 2", failed.get(2).toString(), truncated.get(1).toString());
+    }
+  }
+
+  @Test
+  void refusesUnlinkedFlightsWithInterchangeablePartsUntilOneIsCancelled() throws Exception {
+    List<PlanId> first = addPlans(createParts("ambiguous", 40, 1));
+    List<PlanId> second = addPlans(createParts("ambiguous", 41, 1));
+    addPlans(createParts("resolved", 42, 1)).forEach(id -> addCancellation("acme", id));
+    List<PlanId> resolved = addPlans(createParts("resolved", 43, 1));
+    BackupFile.writeFile(directory.resolve("split"), history);
+    try (TestCluster cluster = restoreCluster("source", "split", 1, 2)) {
+      assertThat(runMerge("--confirm=%s,%s".formatted(first.getFirst(), resolved.getFirst())))
+          .contains("Merged 1 of 2", "must cancel the flights that are not flown")
+          .contains(Stream.concat(first.stream(), second.stream()).map(PlanId::toString).toList());
+
+      readUnion(cluster.client, resolved);
+    }
+  }
+
+  /** Returns the shared first part, the short flight's last part, and the extension's others. */
+  private List<Plan> createExtendedParts(String reference, int latitude, int lastPartUnits) {
+    return List.of(
+        createPart(reference, latitude, 0, PART_SECONDS, 1),
+        createPart(reference, latitude, 1, 3000, 1),
+        createPart(reference, latitude, 1, PART_SECONDS, 1),
+        createPart(reference, latitude, 2, 600, lastPartUnits));
+  }
+
+  /** Returns the ids of the extension, whose second part replaces the short flight's last. */
+  private List<PlanId> addReplacingExtension(List<Plan> parts) {
+    List<PlanId> shortIds = addPlans(parts.subList(0, 2));
+    Plan second =
+        parts.get(2).withEffects(parts.get(2).reservations(), List.of(), shortIds.subList(1, 2));
+    List<PlanId> laterIds = addPlans(List.of(second, parts.get(3)));
+    return List.of(shortIds.getFirst(), laterIds.getFirst(), laterIds.getLast());
+  }
+
+  private static FreezeExit createExit(int latitude, long timeSeconds) {
+    return new FreezeExit(
+        createCells(latitude).getCell(0), 0, timeSeconds * Window.NANOS_PER_SECOND);
+  }
+
+  private PlanId addExit(Plan part, PlanId id, FreezeExit exit) {
+    Plan amendment =
+        part.withEffects(part.reservations(), List.of(), List.of(id))
+            .withOptions(new Plan.Options(part.options().ruleVersion(), exit, null, false));
+    return addPlans(List.of(amendment)).getFirst();
+  }
+
   private void addCancellation(String operator, PlanId id) {
     addPlans(
         List.of(
@@ -141,20 +237,15 @@ class MergePartsTest extends ArchiveFixture {
 
   private List<Plan> createParts(String reference, int latitude, int secondPartUnits) {
     return IntStream.range(0, 3)
-        .mapToObj(index -> {
-          long start = startSeconds + index * PART_SECONDS;
-          Window window = Window.ofSeconds(start, start + (index < 2 ? PART_SECONDS : 600));
-          return new Plan(
-              "acme",
-              reference,
-              index == 1 ? secondPartUnits : 1,
-              60,
-              false,
-              List.of(new Reservation(createCells(latitude), 1, window)),
-              List.of(),
-              List.of());
-        })
+        .mapToObj(index -> createPart(reference, latitude, index, index < 2 ? PART_SECONDS : 600, index == 1 ? secondPartUnits : 1))
         .toList();
+  }
+
+  private Plan createPart(String reference, int latitude, int index, long durationSeconds, int units) {
+    long start = startSeconds + index * PART_SECONDS;
+    Reservation reservation =
+        new Reservation(createCells(latitude), 1, Window.ofSeconds(start, start + durationSeconds));
+    return new Plan("acme", reference, units, 60, false, List.of(reservation), List.of(), List.of());
   }
 
   private static List<Plan> linkParts(List<Plan> parts) {

@@ -1,13 +1,9 @@
 package com.nightjar.skyway.cli.maintenance;
 
-import java.util.stream.Stream;
-import java.util.Comparator;
-import org.jspecify.annotations.Nullable;
-import java.time.Instant;
-import com.nightjar.skyway.model.FreezeExit;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Constraint;
+import com.nightjar.skyway.model.FreezeExit;
 import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
@@ -16,12 +12,16 @@ import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.ReservedIntervals;
 import com.nightjar.skyway.model.RuleVersion;
 import com.nightjar.skyway.model.Window;
+import java.time.Instant;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The active plans into which a release before 0.4.0 split one flight or closure.
@@ -75,7 +75,8 @@ record PartGroup(String reference, List<Part> parts, Basis basis) {
   /** Returns the plan that replaces the parts, or raises {@link RequestException} if none can. */
   Plan createUnion(long nowNanos, Airspace airspace) {
     FreezeExit exit = selectExit(nowNanos, airspace);
-List<Plan> headers = parts.stream().map(part -> createHeader(part.plan(), exit, airspace)).distinct().toList();
+    List<Plan> headers =
+        parts.stream().map(part -> createHeader(part.plan(), exit, airspace)).distinct().toList();
     if (headers.size() > 1) {
       throw RequestException.createInvalid(
           "the parts differ in units, noise_db or emergency; the operator must replace them by one plan");

@@ -10,10 +10,8 @@ import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
-import com.nightjar.skyway.model.PlanSize;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.References;
-import com.nightjar.skyway.model.Window;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -25,7 +23,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
@@ -180,7 +177,8 @@ final class PartGroupFinder {
   }
 
   private void addUnlinkedFlights(List<ListedPlan> saved) {
-    for (PartGroup group : new UnlinkedParts(saved, this::findActiveVersion, airspace).listGroups()) {
+    for (PartGroup group :
+        new UnlinkedParts(saved, this::findActiveVersion, airspace).listGroups()) {
       if (isUngrouped(group.parts())) {
         groups.add(group);
       }
@@ -188,7 +186,9 @@ final class PartGroupFinder {
   }
 
   private @Nullable Part findActiveVersion(ListedPlan listed) {
-    return findLastVersion(listed, List.of()) instanceof Part part && hasReservations(part) ? part : null;
+    return findLastVersion(listed, List.of()) instanceof Part part && hasReservations(part)
+        ? part
+        : null;
   }
 
   /** Two imports of one zone have the same references, and usually different windows. */

@@ -1,7 +1,5 @@
 package com.nightjar.skyway.cli.maintenance;
 
-import java.util.ArrayList;
-import com.nightjar.skyway.model.FreezeExit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.api.PlanAnswer;
@@ -11,6 +9,7 @@ import com.nightjar.skyway.model.AirspaceConfig;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.Constraint;
+import com.nightjar.skyway.model.FreezeExit;
 import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanAnnotations;
@@ -20,6 +19,7 @@ import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.server.maintenance.BackupFile;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -237,15 +237,23 @@ class MergePartsTest extends ArchiveFixture {
 
   private List<Plan> createParts(String reference, int latitude, int secondPartUnits) {
     return IntStream.range(0, 3)
-        .mapToObj(index -> createPart(reference, latitude, index, index < 2 ? PART_SECONDS : 600, index == 1 ? secondPartUnits : 1))
+        .mapToObj(index ->
+            createPart(
+                reference,
+                latitude,
+                index,
+                index < 2 ? PART_SECONDS : 600,
+                index == 1 ? secondPartUnits : 1))
         .toList();
   }
 
-  private Plan createPart(String reference, int latitude, int index, long durationSeconds, int units) {
+  private Plan createPart(
+      String reference, int latitude, int index, long durationSeconds, int units) {
     long start = startSeconds + index * PART_SECONDS;
     Reservation reservation =
         new Reservation(createCells(latitude), 1, Window.ofSeconds(start, start + durationSeconds));
-    return new Plan("acme", reference, units, 60, false, List.of(reservation), List.of(), List.of());
+    return new Plan(
+        "acme", reference, units, 60, false, List.of(reservation), List.of(), List.of());
   }
 
   private static List<Plan> linkParts(List<Plan> parts) {

@@ -12,3 +12,6 @@ Each plan across that shard waited about 4.7 s for its verdict, for as long as t
 The tests of the core and the simulator pass with it, but finished too late for the release, so it was not merged. The seed passes with it, but its schedule differs, so that proves nothing.
 
 **Test.** `UndeterminedTimeScheduleTest.delaysCrossingPlansAfterShortSuspension` expects the delay, and its end once the clock is corrected. It was not tried on real nodes.
+
+Seed 3786 at fd3020e6 is this delay too. After a pause of 3.3 s, one shard stepped forward, and the other, whose bare majority had a clock 15 days slow, did not.
+With a longer wait its probes get their verdicts, and the history passes every check.

@@ -36,3 +36,10 @@ Judging the node's health by its group's clock leaves the age of pending access 
 **Cost.** The group's lead can double in such a step, up to that of the returning node. The 503 for flights that end soon, and the wait for a shard whose clocks were right, then last longer. No format or message changes.
 
 **What remains.** If the partition outlasts the step by more than the step's size, the group does not follow. The node then refuses plans for up to twice the step. `refusesPlansAfterPartitionThatOutlastsStep` expects that.
+
+## A restart with corrected clocks
+
+Seeds 2699 and 4382 at fd3020e6 fail the progress check with this wait. Most clocks were 162 s and 173 s ahead, the group followed them, and then all nodes stopped.
+A majority was attested with corrected clocks. Its position clocks started at the true time, below the positions in its logs, so no verdict came until they had caught up.
+With the check's timeout lifted, verdicts resume 148 s and 163 s after the attestation, and both histories pass every check. No answer is wrong.
+Seed 2699 gets no hint of this issue, because nothing was applied at the wrong time, and the hint does not read the logs.

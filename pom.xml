@@ -15,6 +15,7 @@
     <module>core/model</module>
     <module>core/solver</module>
     <module>core/sharding</module>
+    <module>core/membership</module>
     <module>core/engine</module>
     <module>core/replication</module>
     <module>core/storage</module>
@@ -100,6 +101,11 @@
       <dependency>
         <groupId>com.nightjar.skyway</groupId>
         <artifactId>skyway-sharding</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>com.nightjar.skyway</groupId>
+        <artifactId>skyway-membership</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -20,6 +20,10 @@
       <artifactId>skyway-model</artifactId>
     </dependency>
     <dependency>
+      <groupId>com.nightjar.skyway</groupId>
+      <artifactId>skyway-membership</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
     </dependency>

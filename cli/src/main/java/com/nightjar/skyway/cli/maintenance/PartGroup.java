@@ -124,7 +124,7 @@ record PartGroup(String reference, List<Part> parts, Basis basis) {
         List.of(),
         List.of(),
         List.of(),
-        new Plan.Options(RuleVersion.CURRENT, exit, null, false));
+        new Plan.Options(RuleVersion.DEFAULT, exit, null, false));
   }
 
   private List<Constraint> mergeConstraints(long minStartNanos) {

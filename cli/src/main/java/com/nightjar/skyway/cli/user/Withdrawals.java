@@ -45,7 +45,7 @@ final class Withdrawals {
   }
 
   static final Plan.Options UNLESS_STARTED =
-      new Plan.Options(RuleVersion.CURRENT, null, null, true);
+      new Plan.Options(RuleVersion.DEFAULT, null, null, true);
 
   private static final int MAX_CONCURRENT_READ_COUNT = 32;
 

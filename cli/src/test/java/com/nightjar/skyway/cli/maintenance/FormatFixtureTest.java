@@ -78,7 +78,7 @@ class FormatFixtureTest {
           assertThat(plan.evidence().toEvidence().path()).isNotEqualTo(Evidence.Path.CERTIFIED);
         }
         Plan resent =
-            plan.plan().withOptions(plan.plan().options().withRuleVersion(RuleVersion.CURRENT));
+            plan.plan().withOptions(plan.plan().options().withRuleVersion(RuleVersion.DEFAULT));
         if (resent.options().amendment() != null) {
           assertThat(cluster.client.readPlan(plan.originalId()).plan().replaces()).isEmpty();
         }

@@ -61,7 +61,7 @@ class PlanFidelityTest extends ArchiveFixture {
     FreezeExit exit = new FreezeExit(getCells(3).getCell(0), 1, createWindow(60).startNanos() + 7);
     Plan.Options options =
         new Plan.Options(
-            RuleVersion.CURRENT,
+            RuleVersion.DEFAULT,
             exit,
             null,
             true,
@@ -106,7 +106,7 @@ class PlanFidelityTest extends ArchiveFixture {
             List.of(),
             List.of(new Constraint.Freeze(createWindow(60), getCells(3))),
             List.of(),
-            new Plan.Options(RuleVersion.CURRENT, null, flown.getId(), false)),
+            new Plan.Options(RuleVersion.DEFAULT, null, flown.getId(), false)),
         new ConfigurationChange(0, edit).toPlan("acme", "change"));
   }
 

@@ -57,7 +57,7 @@ abstract class AbstractFlightClusterTest {
     assertThatThrownBy(() ->
             clients.submitPlan(
                 CancelCommand.createCancellation("authority", "withdrawal", List.of(id))
-                    .withOptions(new Plan.Options(RuleVersion.CURRENT, null, null, true))))
+                    .withOptions(new Plan.Options(RuleVersion.DEFAULT, null, null, true))))
         .hasMessageContaining("which started");
   }
 

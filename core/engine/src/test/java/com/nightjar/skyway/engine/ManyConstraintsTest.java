@@ -183,7 +183,7 @@ class ManyConstraintsTest {
         ScriptedShard.addTarget(createFlight("b", createWindow(0, 11), 1, TILE_CELLS), flight)
             .withOptions(
                 new Plan.Options(
-                    RuleVersion.CURRENT,
+                    RuleVersion.DEFAULT,
                     new FreezeExit(CELL, 0, ScriptedShard.WINDOW.startNanos()),
                     null,
                     false));

@@ -114,7 +114,7 @@ public final class SmallCases {
             List.of(),
             targets,
             new Plan.Options(
-                RuleVersion.CURRENT,
+                RuleVersion.DEFAULT,
                 new FreezeExit(CELLS.getFirst(), 0, WINDOW.startNanos()),
                 null,
                 false)));

@@ -93,7 +93,7 @@ class SmallHeapTest {
     Plan amendment =
         createFlight("amendment", 1, CELL)
             .withEffects(List.of(reservation), List.of(), ScriptedShard.listIds(target))
-            .withOptions(new Plan.Options(RuleVersion.CURRENT, exit, null, false));
+            .withOptions(new Plan.Options(RuleVersion.DEFAULT, exit, null, false));
 
     assertThat(shard.getConflict(shard.submitPlan(2000, amendment)).rule()).isEqualTo(Rule.FREEZE);
   }

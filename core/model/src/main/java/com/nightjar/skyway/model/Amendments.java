@@ -210,7 +210,7 @@ public final class Amendments {
         clipConstraints(constraints, currentSlot.startNanos()),
         List.of(flightId),
         new Plan.Options(
-                RuleVersion.CURRENT, remainder.isEmpty() ? null : selectExit(exit), null, false)
+                RuleVersion.DEFAULT, remainder.isEmpty() ? null : selectExit(exit), null, false)
             .withAmendment(amendment));
   }
 

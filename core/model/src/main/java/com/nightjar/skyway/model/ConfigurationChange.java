@@ -28,6 +28,6 @@ public record ConfigurationChange(long baseVersion, ConfigurationEdit edit) {
         List.of(),
         List.of(),
         List.of(),
-        new Plan.Options(RuleVersion.CURRENT, null, null, false, this));
+        new Plan.Options(RuleVersion.DEFAULT, null, null, false, this));
   }
 }

@@ -35,7 +35,7 @@ public final class Contingencies {
         List.of(),
         List.of(freeze),
         List.of(),
-        new Plan.Options(RuleVersion.CURRENT, null, flightId, false));
+        new Plan.Options(RuleVersion.DEFAULT, null, flightId, false));
   }
 
   /** Checks the bounds that do not depend on the flight. */

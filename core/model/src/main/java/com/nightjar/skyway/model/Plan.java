@@ -42,7 +42,7 @@ public record Plan(
       int retryCount,
       @Nullable Amendment amendment,
       PlanAnnotations annotations) {
-    public static final Options DEFAULT = new Options(RuleVersion.CURRENT, null, null, false);
+    public static final Options DEFAULT = new Options(RuleVersion.DEFAULT, null, null, false);
 
     /** Creates the options of a plan that is no change of the configuration. */
     public Options(

@@ -77,12 +77,21 @@ public final class PlanCodec {
   }
 
   /**
-   * Encodes a plan that {@link PlanValidator#validatePlan} accepts as a new one: with the current
-   * rules and this process's time zone database, whatever the plan states.
+   * Encodes a new plan for the oldest cluster version that has its fields. The id is that of all.
    */
   public static EncodedPlan encodePlan(Plan plan, Airspace airspace) {
+    return encodePlan(plan, airspace, ClusterVersion.findOldest(plan));
+  }
+
+  /**
+   * Encodes a plan that {@link PlanValidator#validatePlan} accepts as a new one: with the rules of
+   * {@code version} and this process's time zone database, whatever the plan states. It raises
+   * {@link RequestException} for a field of a later version.
+   */
+  public static EncodedPlan encodePlan(Plan plan, Airspace airspace, ClusterVersion version) {
+    version.requireFields(plan);
     Plan.Options options = plan.options();
-    if (plan.constraints().isEmpty() && options.ruleVersion() == RuleVersion.CURRENT) {
+    if (plan.constraints().isEmpty() && options.ruleVersion() == version.getRuleVersion()) {
       return encodeSavedPlan(plan, airspace);
     }
     List<Constraint> constraints =
@@ -91,7 +100,7 @@ public final class PlanCodec {
             .toList();
     return encodeSavedPlan(
         plan.withEffects(plan.reservations(), constraints, plan.replaces())
-            .withOptions(options.withRuleVersion(RuleVersion.CURRENT)),
+            .withOptions(options.withRuleVersion(version.getRuleVersion())),
         airspace);
   }
 

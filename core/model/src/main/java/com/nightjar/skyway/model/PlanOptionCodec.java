@@ -72,7 +72,7 @@ final class PlanOptionCodec {
 
   static Plan.Options readOptions(byte[] content, int flags, BinaryReader reader) {
     RuleVersion version = RuleVersion.ofNumber(content[0]);
-    if (version == RuleVersion.CURRENT && flags <= IS_EMERGENCY) {
+    if (version == RuleVersion.DEFAULT && flags <= IS_EMERGENCY) {
       return Plan.Options.DEFAULT;
     }
     PlanAnnotations annotations = readAnnotations(flags, reader);

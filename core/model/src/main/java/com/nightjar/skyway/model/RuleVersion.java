@@ -1,5 +1,7 @@
 package com.nightjar.skyway.model;
 
+import java.util.List;
+
 /**
  * The rules that judge a plan. A saved plan keeps its version, and so its meaning. The version is
  * stored with the content but is not part of the id.
@@ -12,15 +14,20 @@ public enum RuleVersion {
   V1,
   V2;
 
-  /** The version of every new plan. */
-  public static final RuleVersion CURRENT = V2;
+  /**
+   * The version of a plan that states none, in every release. A node files a new plan with the
+   * version that its {@link ClusterVersion} selects.
+   */
+  public static final RuleVersion DEFAULT = V2;
+
+  public static final List<RuleVersion> ALL = List.of(values());
 
   public static RuleVersion ofNumber(long number) {
-    if (number != V1.getNumber() && number != V2.getNumber()) {
+    if (number < 1 || number > ALL.size()) {
       throw new MalformedDataException(
-          "plan encoding version is %d, expected 1 to %d".formatted(number, CURRENT.getNumber()));
+          "plan encoding version is %d, expected 1 to %d".formatted(number, ALL.size()));
     }
-    return number == V1.getNumber() ? V1 : V2;
+    return ALL.get((int) number - 1);
   }
 
   public int getNumber() {

@@ -192,7 +192,7 @@ class AirborneFlightTest {
 
   @Test
   void contingencyIsOnlyOneFreeze() {
-    Plan.Options options = new Plan.Options(RuleVersion.CURRENT, null, ID, false);
+    Plan.Options options = new Plan.Options(RuleVersion.DEFAULT, null, ID, false);
     Plan cap =
         createConstraintPlan("c", new Constraint.NoiseCap(createWindow(0, 1), getCells(0), 0))
             .withOptions(options);
@@ -222,7 +222,7 @@ class AirborneFlightTest {
     Plan plan =
         createAmendments(flight, nowSlot)
             .replaceReservations("exit", flight.reservations())
-            .withOptions(new Plan.Options(RuleVersion.CURRENT, exit, null, false));
+            .withOptions(new Plan.Options(RuleVersion.DEFAULT, exit, null, false));
     FreezeExit.validateExit(plan, List.of(flight), getNanos(nowSlot), AIRSPACE);
     return plan;
   }

@@ -29,21 +29,22 @@ final class ArchitectureTest {
     "model,       model",
     "solver,      solver model",
     "sharding,    sharding model",
+    "membership,  membership model",
     "engine,      engine model solver",
     "replication, replication",
     "storage,     storage model",
     "replica,     replica model engine replication storage",
-    "api,         api model",
+    "api,         api model membership",
     "analysis,    analysis model solver api",
     "client,      client model api",
     "importer,    importer model api",
-    "server,      server model sharding solver engine replication storage replica api analysis importer",
+    "server,      server model membership sharding solver engine replication storage replica api analysis importer",
     "checker,     checker model solver api analysis workload",
-    "simulator,   simulator checker api model solver engine replication storage replica analysis",
+    "simulator,   simulator checker api model membership solver engine replication storage replica analysis",
     "bench,       bench checker storage model solver engine api analysis client workload",
     "workload,    workload model sharding api",
-    "warmup,      warmup workload server model sharding api storage replica",
-    "cli,         cli warmup workload server model sharding engine replication storage replica api analysis client importer",
+    "warmup,      warmup workload server model membership sharding api storage replica",
+    "cli,         cli warmup workload server model membership sharding engine replication storage replica api analysis client importer",
   })
   void moduleUsesOnlyLowerModules(String module, String allowedModules) {
     noClasses()
@@ -163,7 +164,7 @@ final class ArchitectureTest {
   private static ClassesShould selectDeterministicCore() {
     return noClasses()
         .that()
-        .resideInAnyPackage(getPackages("model solver engine replication replica"))
+        .resideInAnyPackage(getPackages("model solver membership engine replication replica"))
         .should();
   }
 

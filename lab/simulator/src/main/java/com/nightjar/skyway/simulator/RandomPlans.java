@@ -87,7 +87,7 @@ final class RandomPlans {
             reservations,
             constraints,
             replaces);
-    plan = plan.withOptions(new Plan.Options(RuleVersion.CURRENT, chooseExit(plan), null, false));
+    plan = plan.withOptions(new Plan.Options(RuleVersion.DEFAULT, chooseExit(plan), null, false));
     planById.put(PlanCodec.encodePlan(plan, cluster.getAirspace().getAirspace()).id(), plan);
     return plan;
   }

@@ -117,7 +117,7 @@ public final class PlanReader {
     List<Reservation> reservations = List.of();
     List<Constraint> constraints = List.of();
     List<String> replaces = List.of();
-    RuleVersion ruleVersion = RuleVersion.CURRENT;
+    RuleVersion ruleVersion = RuleVersion.DEFAULT;
     FreezeExit exit = null;
     PlanId contingencyFor = null;
     boolean rejectsStartedTargets = false;
@@ -159,7 +159,7 @@ public final class PlanReader {
         case "preemption_targets" ->
             annotations = annotations.withPreemptionTargets(parseIds(readIds(input)));
         case "rule_version" ->
-            ruleVersion = RuleVersion.ofNumber(input.readInt(1, RuleVersion.CURRENT.getNumber()));
+            ruleVersion = RuleVersion.ofNumber(input.readInt(1, RuleVersion.ALL.size()));
         case "change" -> change = ChangeJson.readChange(input);
         case "amendment" -> amendment = readAmendment(input);
         case IMPORT_ERRORS_FIELD -> importErrors.accept(input.readInt(0, Integer.MAX_VALUE));

@@ -91,7 +91,7 @@ public record PlanWriter(TimeFormat timeFormat, @Nullable AirspaceGrid grid) {
   }
 
   private void writeOptionFields(JsonGenerator generator, Plan.Options options) throws IOException {
-    if (options.ruleVersion() != RuleVersion.CURRENT) {
+    if (options.ruleVersion() != RuleVersion.DEFAULT) {
       generator.writeNumberField("rule_version", options.ruleVersion().getNumber());
     }
     if (options.exit() instanceof FreezeExit exit) {

@@ -21,14 +21,16 @@ public sealed interface PartitionMessage extends WireMessage
   MessageCodec<PartitionMessage> CODEC =
       new MessageCodec<>(
           List.of(
-              new MessageCodec.Type<>(Vote.class, Vote::readFrom),
+              new MessageCodec.Type<>(0, Vote.class, Vote::readFrom),
               new MessageCodec.Type<>(
-                  PositionRequest.class, reader -> new PositionRequest(reader.readLong())),
+                  1, PositionRequest.class, reader -> new PositionRequest(reader.readLong())),
               new MessageCodec.Type<>(
+                  2,
                   PositionReport.class,
                   reader -> new PositionReport(reader.readLong(), reader.readLong())),
-              new MessageCodec.Type<>(ConditionalVote.class, ConditionalVote::readFrom),
+              new MessageCodec.Type<>(3, ConditionalVote.class, ConditionalVote::readFrom),
               new MessageCodec.Type<>(
+                  4,
                   Digest.class,
                   reader ->
                       new Digest(
@@ -37,8 +39,9 @@ public sealed interface PartitionMessage extends WireMessage
                           reader.readList(BinaryReader::readLong),
                           StateSummary.readFrom(reader))),
               new MessageCodec.Type<>(
-                  SnapshotRequest.class, reader -> new SnapshotRequest(reader.readLong())),
+                  5, SnapshotRequest.class, reader -> new SnapshotRequest(reader.readLong())),
               new MessageCodec.Type<>(
+                  6,
                   SnapshotChunk.class,
                   reader ->
                       new SnapshotChunk(
@@ -49,7 +52,7 @@ public sealed interface PartitionMessage extends WireMessage
                           reader.readList(PlanRecord::readFrom),
                           reader.readBytes())),
               new MessageCodec.Type<>(
-                  ChunkAcknowledgement.class, _ -> new ChunkAcknowledgement())));
+                  7, ChunkAcknowledgement.class, _ -> new ChunkAcknowledgement())));
 
   /** The summary of the plans in (after, position], apart from the sender's undecided attempts. */
   record Digest(long after, long position, List<Long> undecidedPositions, StateSummary summary)

@@ -14,11 +14,13 @@ public sealed interface PeerMessage extends WireMessage {
       new MessageCodec<>(
           List.of(
               new MessageCodec.Type<>(
+                  0,
                   ForPartition.class,
                   reader ->
                       new ForPartition(
                           reader.readInt(), PartitionMessage.CODEC.readMessage(reader))),
               new MessageCodec.Type<>(
+                  1,
                   Request.class,
                   reader ->
                       new Request(
@@ -27,13 +29,15 @@ public sealed interface PeerMessage extends WireMessage {
                           reader.readLong(),
                           PartitionRequest.readFrom(reader))),
               new MessageCodec.Type<>(
+                  2,
                   Response.class,
                   reader -> new Response(reader.readInt(), reader.readLong(), reader.readBytes())),
               new MessageCodec.Type<>(
-                  DelayReport.class, reader -> new DelayReport(reader.readInt())),
+                  3, DelayReport.class, reader -> new DelayReport(reader.readInt())),
               new MessageCodec.Type<>(
-                  HistoryRequest.class, reader -> new HistoryRequest(reader.readLong())),
+                  4, HistoryRequest.class, reader -> new HistoryRequest(reader.readLong())),
               new MessageCodec.Type<>(
+                  5,
                   HistoryResponse.class,
                   reader ->
                       new HistoryResponse(
@@ -41,19 +45,26 @@ public sealed interface PeerMessage extends WireMessage {
                           reader.readLong(),
                           reader.readOptional(PlanPage::readFrom),
                           StoreBase.readFrom(reader))),
-              new MessageCodec.Type<>(Ping.class, reader -> new Ping(reader.readInt())),
-              new MessageCodec.Type<>(Pong.class, reader -> new Pong(reader.readInt())),
+              new MessageCodec.Type<>(6, Ping.class, reader -> new Ping(reader.readInt())),
+              new MessageCodec.Type<>(7, Pong.class, reader -> new Pong(reader.readInt())),
               new MessageCodec.Type<>(
-                  ShardProbe.class, reader -> new ShardProbe(reader.readInt(), reader.readInt())),
+                  8,
+                  ShardProbe.class,
+                  reader -> new ShardProbe(reader.readInt(), reader.readInt())),
               new MessageCodec.Type<>(
+                  9,
                   ShardConfirmation.class,
                   reader -> new ShardConfirmation(reader.readInt(), reader.readInt())),
               new MessageCodec.Type<>(
-                  DiskReport.class, reader -> new DiskReport(LevelAnnouncement.readFrom(reader))),
+                  10,
+                  DiskReport.class,
+                  reader -> new DiskReport(LevelAnnouncement.readFrom(reader))),
               new MessageCodec.Type<>(
+                  11,
                   MemoryReport.class,
                   reader -> new MemoryReport(LevelAnnouncement.readFrom(reader))),
               new MessageCodec.Type<>(
+                  12,
                   DeferralReport.class,
                   reader -> new DeferralReport(LevelAnnouncement.readFrom(reader)))));
 

@@ -9,24 +9,29 @@ public sealed interface ProposalMessage extends WireMessage {
   MessageCodec<ProposalMessage> CODEC =
       new MessageCodec<>(
           List.of(
-              new MessageCodec.Type<>(Relay.class, reader -> new Relay(reader.readBytes())),
+              new MessageCodec.Type<>(0, Relay.class, reader -> new Relay(reader.readBytes())),
               new MessageCodec.Type<>(
-                  PacketInterval.class, reader -> new PacketInterval(reader.readVarint())),
+                  1, PacketInterval.class, reader -> new PacketInterval(reader.readVarint())),
               new MessageCodec.Type<>(
-                  ClockRequest.class, reader -> new ClockRequest(reader.readLong())),
+                  2, ClockRequest.class, reader -> new ClockRequest(reader.readLong())),
               new MessageCodec.Type<>(
+                  3,
                   ClockResponse.class,
                   reader ->
                       new ClockResponse(reader.readLong(), reader.readLong(), reader.readLong())),
               new MessageCodec.Type<>(
-                  Forward.class, reader -> new Forward(Proposal.readFrom(reader))),
+                  4, Forward.class, reader -> new Forward(Proposal.readFrom(reader))),
               new MessageCodec.Type<>(
-                  Part.class, reader -> new Part(reader.readLong(), EntryPayload.readFrom(reader))),
+                  5,
+                  Part.class,
+                  reader -> new Part(reader.readLong(), EntryPayload.readFrom(reader))),
               new MessageCodec.Type<>(
+                  6,
                   PartRejected.class,
                   reader ->
                       new PartRejected(reader.readLong(), reader.readLong(), reader.readInt())),
               new MessageCodec.Type<>(
+                  7,
                   ForwardedFrame.class,
                   reader ->
                       new ForwardedFrame(

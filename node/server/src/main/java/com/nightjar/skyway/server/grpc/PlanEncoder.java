@@ -72,7 +72,7 @@ public final class PlanEncoder {
     if (options.annotations().totalShiftNanos() instanceof Long shiftNanos) {
       builder.setTotalShiftNs(shiftNanos);
     }
-    if (options.ruleVersion() != RuleVersion.CURRENT) {
+    if (options.ruleVersion() != RuleVersion.DEFAULT) {
       builder.setRuleVersion(options.ruleVersion().getNumber());
     }
     if (options.exit() instanceof FreezeExit exit) {

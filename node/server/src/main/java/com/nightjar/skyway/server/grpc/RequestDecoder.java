@@ -113,7 +113,7 @@ final class RequestDecoder {
 
   private Plan.Options decodeOptions(SkywayProto.Plan plan) {
     return new Plan.Options(
-        RuleVersion.CURRENT,
+        RuleVersion.DEFAULT,
         plan.hasExit() ? decodeExit(plan.getExit()) : null,
         plan.hasContingencyFor() ? PlanId.parseId(plan.getContingencyFor()) : null,
         plan.getUnlessStarted(),

@@ -84,7 +84,7 @@ final class AirspaceChange {
       newAirspace.validateNewSettings();
       requireNotLower(
           "max_linked_corridors",
-          RuleVersion.CURRENT.getMaxLinkedCorridors(oldAirspace),
+          RuleVersion.DEFAULT.getMaxLinkedCorridors(oldAirspace),
           newConfig.maxLinkedCorridors());
     }
     if (newConfig.defaultNoiseDb() > oldConfig.defaultNoiseDb()) {

@@ -7,12 +7,19 @@ public enum LayoutDocument {
   /** The connecting node sends its full layouts, because the peer's summary is behind them. */
   OFFER(-3),
   /** A node of a successor sends a request for a page of the predecessor's plans. */
-  HISTORY(-4);
+  HISTORY(-4),
+  /** A node that finalizes a cluster version asks for the peer's report, and then for its pin. */
+  VERSION(-5);
 
   private final long transportId;
 
   LayoutDocument(long transportId) {
     this.transportId = transportId;
+  }
+
+  /** Returns whether {@code transportId} names a JSON query, to which releases only add fields. */
+  static boolean isVersionIndependent(long transportId) {
+    return transportId < 0 && transportId != HISTORY.transportId;
   }
 
   /** Returns the id in the preamble of such a query. No transport has a negative id. */

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.transport;
 
+import com.nightjar.skyway.membership.VersionRange;
 import com.nightjar.skyway.replica.MessageCategory;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
@@ -24,6 +25,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,8 +42,14 @@ final class LayoutQuery {
   private final EventLoop eventLoop;
   private final @Nullable PeerTls tls;
   private final TransportMonitor monitor;
+  private final Supplier<VersionRange> versions;
 
-  LayoutQuery(EventLoop eventLoop, @Nullable PeerTls tls, TransportMonitor monitor) {
+  LayoutQuery(
+      EventLoop eventLoop,
+      @Nullable PeerTls tls,
+      TransportMonitor monitor,
+      Supplier<VersionRange> versions) {
+    this.versions = versions;
     this.eventLoop = eventLoop;
     this.tls = tls;
     this.monitor = monitor;
@@ -189,7 +197,8 @@ final class LayoutQuery {
     public void channelActive(ChannelHandlerContext context) {
       var _ =
           context.writeAndFlush(
-              new Preamble(kind.getTransportId(), TrafficClass.BULK, tls != null).encode());
+              new Preamble(versions.get(), kind.getTransportId(), TrafficClass.BULK, tls != null)
+                  .encode());
       context.pipeline().addFirst(createDecoder());
       if (tls != null) {
         context.pipeline().addFirst(tls.createHandler(true, Thread::startVirtualThread));
@@ -205,7 +214,7 @@ final class LayoutQuery {
       byte[] content = ByteBufUtil.getBytes(document);
       if (offer == null || content.length > 0) {
         answer.complete(content);
-      } else if (kind == LayoutDocument.HISTORY) {
+      } else if (kind != LayoutDocument.OFFER) {
         var _ = context.writeAndFlush(encodeDocument(offer));
       } else {
         context.writeAndFlush(encodeDocument(offer)).addListener(_ -> answer.complete(content));

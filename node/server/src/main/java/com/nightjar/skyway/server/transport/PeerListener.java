@@ -1,5 +1,7 @@
 package com.nightjar.skyway.server.transport;
 
+import com.nightjar.skyway.membership.VersionRange;
+import com.nightjar.skyway.model.ClusterVersion;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -22,6 +24,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
@@ -48,13 +51,17 @@ public final class PeerListener implements AutoCloseable {
   private volatile Consumer<byte[]> offerReceiver = _ -> {};
   private volatile RequestHandler historySource =
       (_, _) -> CompletableFuture.failedFuture(new IOException("the node has no history"));
+  private volatile RequestHandler versionHandler =
+      (_, _) -> CompletableFuture.failedFuture(new IOException("the node is starting"));
+  private volatile Supplier<VersionRange> versionSource =
+      () -> VersionRange.ofSingle(ClusterVersion.OLDEST.getNumber());
   private volatile LongConsumer unknownTransportListener = _ -> {};
 
   /** {@code tls} is null in an insecure cluster. */
   public PeerListener(@Nullable PeerTls tls, Logger logger) {
     this.tls = tls;
     monitor = new TransportMonitor(logger);
-    layoutQuery = new LayoutQuery(eventLoop, tls, monitor);
+    layoutQuery = new LayoutQuery(eventLoop, tls, monitor, this::getVersions);
   }
 
   /** Sets the answer to a peer's {@link #queryLayout}. */
@@ -75,6 +82,17 @@ public final class PeerListener implements AutoCloseable {
   /** Sends {@code request} to the history source of {@code peer}, across generations. */
   public CompletableFuture<byte[]> queryHistory(PeerAddress peer, byte[] request) {
     return layoutQuery.sendQuery(peer, LayoutDocument.HISTORY, request);
+  }
+
+  /** Sets this node's versions, and what answers a peer's {@link #queryVersion}. */
+  public void setVersionSource(Supplier<VersionRange> source, RequestHandler handler) {
+    versionSource = source;
+    versionHandler = handler;
+  }
+
+  /** Sends {@code request} to the version handler of {@code peer}. */
+  public CompletableFuture<byte[]> queryVersion(PeerAddress peer, byte[] request) {
+    return layoutQuery.sendQuery(peer, LayoutDocument.VERSION, request);
   }
 
   /** Sets what receives the id in a connection, not yet authenticated, to no running transport. */
@@ -160,9 +178,15 @@ public final class PeerListener implements AutoCloseable {
       layoutQuery.receiveOffer(channel, offerReceiver);
     } else if (kind == LayoutDocument.HISTORY) {
       layoutQuery.answerRequest(channel, historySource);
+    } else if (kind == LayoutDocument.VERSION) {
+      layoutQuery.answerRequest(channel, versionHandler);
     } else {
       layoutQuery.answerQuery(channel, layoutSource.apply(kind));
     }
+  }
+
+  VersionRange getVersions() {
+    return versionSource.get();
   }
 
   boolean isSecure() {

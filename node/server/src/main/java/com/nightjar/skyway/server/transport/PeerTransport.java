@@ -19,7 +19,7 @@ public final class PeerTransport {
   private final PeerListener listener;
 
   public PeerTransport(TransportConfig config, PeerListener listener) {
-    this.context = new TransportContext(config, listener.getMonitor());
+    this.context = new TransportContext(config, listener);
     this.listener = listener;
   }
 

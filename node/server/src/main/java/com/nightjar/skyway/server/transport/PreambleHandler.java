@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.transport;
 
+import com.nightjar.skyway.membership.VersionRange;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -51,6 +52,13 @@ final class PreambleHandler extends ChannelInboundHandlerAdapter {
     if (preamble.isSecure() != listener.isSecure()) {
       throw new ProtocolException(
           "TLS is " + (preamble.isSecure() ? "on" : "off") + " at the peer, unlike at this node");
+    }
+    VersionRange versions = listener.getVersions();
+    if (!LayoutDocument.isVersionIndependent(preamble.transportId())
+        && !versions.isCompatibleWith(preamble.versions())) {
+      throw new ProtocolException(
+          "the peer %s, but this node %s"
+              .formatted(preamble.versions().formatRange(), versions.formatRange()));
     }
     isMoving = true;
     if (timeout != null) {

@@ -17,14 +17,20 @@ final class TransportContext {
   private final TransportConfig config;
   private final ReachabilityLogger reachability;
   private final TransportMonitor monitor;
+  private final PeerListener peerListener;
   private final Map<Integer, ChannelGroup> channelsByPeer = new ConcurrentHashMap<>();
   private volatile IntConsumer refusalListener = _ -> {};
   private volatile IntPredicate latePeerPredicate = _ -> false;
 
-  TransportContext(TransportConfig config, TransportMonitor monitor) {
+  TransportContext(TransportConfig config, PeerListener listener) {
     this.config = config;
     this.reachability = new ReachabilityLogger(config.logger());
-    this.monitor = monitor;
+    this.monitor = listener.getMonitor();
+    this.peerListener = listener;
+  }
+
+  Preamble createPreamble(TrafficClass trafficClass) {
+    return new Preamble(peerListener.getVersions(), config.transportId(), trafficClass, isSecure());
   }
 
   TransportConfig getConfig() {

@@ -164,7 +164,7 @@ public final class TestServer implements AutoCloseable {
         constraints,
         List.of(),
         new Plan.Options(
-                RuleVersion.CURRENT, new FreezeExit(CELL, 2, window.startNanos()), null, true)
+                RuleVersion.DEFAULT, new FreezeExit(CELL, 2, window.startNanos()), null, true)
             .withRetryCount(2)
             .withAnnotations(
                 PlanAnnotations.NONE

@@ -1,5 +1,7 @@
 package com.nightjar.skyway.cli.maintenance;
 
+import com.nightjar.skyway.model.StateSummary;
+import com.nightjar.skyway.model.DecidedPlan;
 import static com.nightjar.skyway.cli.maintenance.TestCluster.runCommand;
 import static com.nightjar.skyway.cli.maintenance.TestCluster.writeTopology;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -162,7 +164,13 @@ final class SalvageTest {
   void readsReleasedFormat(String fixtureName) throws Exception {
     extractFixture(fixtureName);
     assertThat(runSalvage(0))
-        .contains(Files.readString(directory.resolve("digest")), "in doubt: 0");
+        .contains("releases up to 0.3.0", "may be lost", "in doubt: 0");
+    List<DecidedPlan> plans = new ArrayList<>();
+    StateSummary summary = new BackupFile(directory.resolve("salvaged")).scanPlans(plans::add);
+    DecidedPlan damagedZonesChange = plans.getLast();
+    assertThat(damagedZonesChange.isAdmittedChange()).isTrue();
+    assertThat(summary.subtractSummary(StateSummary.EMPTY.addPlan(damagedZonesChange, List.of())).formatDigest())
+        .isEqualTo(Files.readString(directory.resolve("digest")));
     restoreCluster();
   }
 

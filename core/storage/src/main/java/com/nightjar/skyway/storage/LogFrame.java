@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Layout: CRC32C of the rest (4 bytes), byte count without padding (4), the segment's salt (8),
  * first sequence number (8), then each record as length (4) and content. Zeros pad the frame to
- * {@link #BLOCK_BYTES}, so no write touches a block that holds durable records.
+ * {@link #BLOCK_BYTES}, so no write touches a block that holds durable records. On disk, all after the
+ * sequence number is XORed with {@link LogSegment#getMask}.
  */
 final class LogFrame {
   static final int BLOCK_BYTES = 4096;
@@ -31,18 +32,30 @@ final class LogFrame {
     return (byteCount + BLOCK_BYTES - 1) & -BLOCK_BYTES;
   }
 
-  /** Returns the intact frame at {@code offset} of a segment's content, or null. */
-  static @Nullable ByteBuffer findFrame(ByteBuffer segment, int offset, long salt) {
-    int availableBytes = segment.limit() - offset;
-    if (availableBytes < HEADER_BYTES || segment.getLong(offset + SALT_OFFSET) != salt) {
+  /** Returns whether a frame of this use of the file starts at {@code offset}, intact or not. */
+  static boolean hasHeader(ByteBuffer content, int offset, LogSegment segment) {
+    return content.limit() - offset >= HEADER_BYTES
+        && content.getLong(offset + SALT_OFFSET) == segment.salt();
+  }
+
+  /** Returns the intact frame at {@code offset} of {@code content}, unmasked in place, or null. */
+  static @Nullable ByteBuffer findFrame(ByteBuffer content, int offset, LogSegment segment) {
+    if (!hasHeader(content, offset, segment)) {
       return null;
     }
-    int byteCount = segment.getInt(offset + LENGTH_OFFSET);
+    int availableBytes = (content.limit() - offset) & -Long.BYTES;
+    int byteCount = content.getInt(offset + LENGTH_OFFSET);
     if (byteCount < HEADER_BYTES || byteCount > availableBytes) {
       return null;
     }
-    ByteBuffer frame = segment.slice(offset, byteCount);
-    return frame.getInt(0) == computeChecksum(frame, byteCount) ? frame : null;
+    ByteBuffer frame = content.slice(offset, (byteCount + Long.BYTES - 1) & -Long.BYTES);
+    applyMask(frame, segment.getMask());
+    if (frame.getInt(0) == computeChecksum(frame, byteCount)) {
+      return frame.limit(byteCount);
+    }
+    // A damaged length may cover intact frames.
+    applyMask(frame, segment.getMask());
+    return null;
   }
 
   static long getFirstSequence(ByteBuffer frame) {
@@ -86,17 +99,25 @@ final class LogFrame {
   }
 
   /** Completes the header and the padding, and returns the bytes to write. */
-  ByteBuffer encodeFrame(long salt, long firstSequence) {
+  ByteBuffer encodeFrame(LogSegment segment, long firstSequence) {
     int byteCount = buffer.position();
-    buffer.putInt(LENGTH_OFFSET, byteCount).putLong(SALT_OFFSET, salt);
+    buffer.putInt(LENGTH_OFFSET, byteCount).putLong(SALT_OFFSET, segment.salt());
     buffer.putLong(SEQUENCE_OFFSET, firstSequence).putInt(0, computeChecksum(buffer, byteCount));
     buffer.put(byteCount, PADDING, 0, getPaddedBytes() - byteCount);
-    return buffer.slice(0, getPaddedBytes());
+    ByteBuffer frame = buffer.slice(0, getPaddedBytes());
+    applyMask(frame, segment.getMask());
+    return frame;
   }
 
   void clear() {
     buffer.position(HEADER_BYTES);
     recordCount = 0;
+  }
+
+  private static void applyMask(ByteBuffer frame, long mask) {
+    for (int offset = HEADER_BYTES; offset < frame.limit(); offset += Long.BYTES) {
+      frame.putLong(offset, frame.getLong(offset) ^ mask);
+    }
   }
 
   private static int computeChecksum(ByteBuffer frame, int byteCount) {

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.storage;
 
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -11,13 +12,26 @@ import java.util.List;
  * Replays a log directory without changing it.
  *
  * <p>Only one frame is written at a time, so a crash can tear only the last. An invalid frame is
- * therefore the end of the log, unless an intact frame follows it, which proves corruption.
+ * therefore the end of the log, unless an intact frame follows it, which proves corruption. So does
+ * a sector of zeros after it, which no write produces.
  */
 public final class LogReader {
+  private static final int SECTOR_BYTES = 512;
+  private static final ByteBuffer ZERO_SECTOR = ByteBuffer.allocate(SECTOR_BYTES);
+
+  /** What follows the last intact frame of a segment. */
+  enum Ending {
+    UNWRITTEN,
+    /** A torn write, or a durable frame that was damaged later. */
+    INVALID_FRAME,
+    /** Unwritten space or erased frames, in a segment before version 3. */
+    ZEROS
+  }
+
   /**
    * The frames of a segment end at {@code endOffset}, and its records before {@code endSequence}.
    */
-  record SegmentExtent(LogSegment segment, int endOffset, long endSequence) {
+  record SegmentExtent(LogSegment segment, int endOffset, long endSequence, Ending ending) {
     boolean isEmpty() {
       return endOffset == LogFrame.BLOCK_BYTES;
     }
@@ -31,6 +45,35 @@ public final class LogReader {
   private LogReader(StateIdentity identity, LogReplayer replayer) {
     this.identity = identity;
     this.replayer = replayer;
+  }
+
+  /**
+   * Replays all records. Returns null if the files prove that no durable record followed them, and
+   * otherwise the reason for doubt, which a crash can leave too.
+   */
+  static @Nullable String replayAndCheckEnd(
+      Path directory, StateIdentity identity, LogReplayer replayer) throws IOException {
+    List<SegmentExtent> extents = readSegments(directory, identity, replayer);
+    for (SegmentExtent extent : extents.reversed()) {
+      String reason =
+          switch (extent.ending()) {
+            case ZEROS -> "it has zeros, which releases up to 0.3.0 also leave in unwritten space";
+            case INVALID_FRAME -> "it has an invalid last frame";
+            // The writer keeps an empty segment prepared.
+            case UNWRITTEN ->
+                extent.equals(extents.getLast()) && !extent.isEmpty()
+                    ? "the following segment is missing"
+                    : null;
+          };
+      if (reason != null) {
+        return "%s may lack records from offset %d: %s"
+            .formatted(extent.segment().file(), extent.endOffset(), reason);
+      }
+      if (!extent.isEmpty()) {
+        break;
+      }
+    }
+    return null;
   }
 
   /** Replays all records. Raises {@link CorruptDataException}, possibly after some of them. */
@@ -59,7 +102,7 @@ public final class LogReader {
     }
     int endOffset = LogFrame.BLOCK_BYTES;
     for (int offset = endOffset; offset < content.limit(); ) {
-      ByteBuffer frame = LogFrame.findFrame(content, offset, segment.salt());
+      ByteBuffer frame = LogFrame.findFrame(content, offset, segment);
       if (frame == null) {
         offset += LogFrame.BLOCK_BYTES;
         continue;
@@ -72,7 +115,33 @@ public final class LogReader {
       offset += LogFrame.roundUpToBlock(frame.limit());
       endOffset = offset;
     }
-    extents.add(new SegmentExtent(segment, endOffset, nextSequence));
+    checkUnwrittenSpace(segment, content, endOffset);
+    Ending ending = isZeroSector(content, endOffset) ? Ending.ZEROS : Ending.UNWRITTEN;
+    extents.add(
+        new SegmentExtent(
+            segment,
+            endOffset,
+            nextSequence,
+            LogFrame.hasHeader(content, endOffset, segment) ? Ending.INVALID_FRAME : ending));
+  }
+
+  private static void checkUnwrittenSpace(LogSegment segment, ByteBuffer content, int endOffset) {
+    if (content.limit() < segment.filledBytes()) {
+      throw new CorruptDataException(
+          segment.file(),
+          "it has %d bytes, expected at least %d".formatted(content.limit(), segment.filledBytes()));
+    }
+    for (int offset = endOffset; offset < segment.filledBytes(); offset += SECTOR_BYTES) {
+      if (isZeroSector(content, offset)) {
+        throw new CorruptDataException(
+            segment.file(), "zeros have replaced its content at offset " + offset);
+      }
+    }
+  }
+
+  private static boolean isZeroSector(ByteBuffer content, int offset) {
+    return offset + SECTOR_BYTES <= content.limit()
+        && content.slice(offset, SECTOR_BYTES).equals(ZERO_SECTOR);
   }
 
   private void checkContinuity(Path file, int offset, long firstSequence) {

@@ -21,16 +21,18 @@ import java.util.stream.Stream;
 /**
  * One file of the log. Its first block holds the magic number (4 bytes), version (4), segment
  * number (8), salt (8), the length (2) and text of its {@link StateIdentity}, which version 1
- * lacks, and their CRC32C (4). {@link LogFrame}s follow.
+ * lacks, from version 3 on {@code filledBytes} (4), and their CRC32C (4). {@link LogFrame}s follow.
  *
  * @param salt a random value that each frame repeats, so that neither the old content of a recycled
  *     file nor the content of a record can pass for a frame
+ * @param filledBytes the length of the file's prefix in which no sector ever holds only zeros. It is
+ *     0 before version 3, whose unwritten space is zeros
  */
-record LogSegment(Path file, long number, long salt) {
+record LogSegment(Path file, long number, long salt, int filledBytes) {
   static final String SUFFIX = ".log";
 
   private static final int MAGIC = 0x534b594c;
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
   private static final int IDENTITY_OFFSET = 24;
 
   static Path resolveFile(Path directory, long number) {
@@ -92,8 +94,8 @@ record LogSegment(Path file, long number, long salt) {
     }
     int version = content.getInt(4);
     int textOffset = IDENTITY_OFFSET + Character.BYTES;
-    int checksumOffset =
-        version == 1 ? IDENTITY_OFFSET : textOffset + content.getChar(IDENTITY_OFFSET);
+    int textEndOffset = version == 1 ? IDENTITY_OFFSET : textOffset + content.getChar(IDENTITY_OFFSET);
+    int checksumOffset = textEndOffset + (version < 3 ? 0 : Integer.BYTES);
     if (checksumOffset + Integer.BYTES > LogFrame.BLOCK_BYTES
         || content.getInt(checksumOffset)
             != DurableFiles.computeChecksum(content, 0, checksumOffset)) {
@@ -104,7 +106,7 @@ record LogSegment(Path file, long number, long salt) {
         version == 1
             ? null
             : StandardCharsets.UTF_8
-                .decode(content.slice(textOffset, checksumOffset - textOffset))
+                .decode(content.slice(textOffset, textEndOffset - textOffset))
                 .toString());
     long number = content.getLong(8);
     if (content.getInt(0) != MAGIC
@@ -114,14 +116,19 @@ record LogSegment(Path file, long number, long salt) {
           "%s is an intact segment with number %x and version %d, which does not belong under that name"
               .formatted(file, number, version));
     }
-    return new LogSegment(file, number, content.getLong(16));
+    return new LogSegment(file, number, content.getLong(16), version < 3 ? 0 : content.getInt(textEndOffset));
+  }
+
+  /** Returns the value that keeps zeros in a record from being zeros on disk. */
+  long getMask() {
+    return filledBytes == 0 ? 0 : salt;
   }
 
   ByteBuffer encodeHeader(StateIdentity identity) {
     byte[] text = identity.formatText().getBytes(StandardCharsets.UTF_8);
     ByteBuffer header = LogFrame.allocateAligned(LogFrame.BLOCK_BYTES);
     header.putInt(MAGIC).putInt(VERSION).putLong(number).putLong(salt);
-    header.putChar((char) text.length).put(text);
+    header.putChar((char) text.length).put(text).putInt(filledBytes);
     return header.putInt(DurableFiles.computeChecksum(header, 0, header.position())).clear();
   }
 }

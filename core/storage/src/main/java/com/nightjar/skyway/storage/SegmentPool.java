@@ -1,5 +1,6 @@
 package com.nightjar.skyway.storage;
 
+import java.lang.foreign.MemorySegment;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -23,12 +24,15 @@ final class SegmentPool implements AutoCloseable {
   /** Small writes keep the disk available for frames. */
   private static final int FILL_BYTES = 256 << 10;
 
+  /** It is not 0, so that erased frames differ from unwritten space. */
+  private static final byte FILL_VALUE = 0x55;
+
   private final Path directory;
   private final StateIdentity identity;
   private final int segmentBytes;
-  private final Deque<Path> spareFiles;
+  private final Deque<Path> spareFiles = new ArrayDeque<>();
   private final SecureRandom random = new SecureRandom();
-  private final ByteBuffer zeros = LogFrame.allocateAligned(FILL_BYTES);
+  private final ByteBuffer filler = LogFrame.allocateAligned(FILL_BYTES);
   private final BackgroundWorker worker;
 
   SegmentPool(
@@ -40,7 +44,11 @@ final class SegmentPool implements AutoCloseable {
     this.directory = directory;
     this.identity = identity;
     this.segmentBytes = segmentBytes;
-    this.spareFiles = new ArrayDeque<>(LogSegment.listFiles(directory, SPARE_SUFFIX));
+    MemorySegment.ofBuffer(filler).fill(FILL_VALUE);
+    // A crash may have interrupted the filling of a spare file.
+    for (Path file : LogSegment.listFiles(directory, SPARE_SUFFIX)) {
+      Files.delete(file);
+    }
     this.worker = new BackgroundWorker("log-segments", failureHandler);
   }
 
@@ -61,7 +69,7 @@ final class SegmentPool implements AutoCloseable {
   }
 
   private LogSegment recycleSegment(LogSegment segment) throws IOException {
-    if (spareFiles.size() < MAX_SPARE_COUNT) {
+    if (segment.filledBytes() == segmentBytes && spareFiles.size() < MAX_SPARE_COUNT) {
       Path spareFile = resolveSpareFile(segment.salt());
       DurableFiles.renameFile(segment.file(), spareFile);
       spareFiles.add(spareFile);
@@ -74,7 +82,7 @@ final class SegmentPool implements AutoCloseable {
 
   private LogSegment createSegment(long number) throws IOException {
     LogSegment segment =
-        new LogSegment(LogSegment.resolveFile(directory, number), number, random.nextLong());
+        new LogSegment(LogSegment.resolveFile(directory, number), number, random.nextLong(), segmentBytes);
     Path file =
         spareFiles.isEmpty()
             ? Files.createFile(resolveSpareFile(segment.salt()))
@@ -84,7 +92,7 @@ final class SegmentPool implements AutoCloseable {
           offset < segmentBytes;
           offset += FILL_BYTES) {
         int byteCount = (int) Math.min(FILL_BYTES, segmentBytes - offset);
-        DurableFiles.writeFully(channel, zeros.slice(0, byteCount), offset);
+        DurableFiles.writeFully(channel, filler.slice(0, byteCount), offset);
       }
       DurableFiles.writeFully(channel, segment.encodeHeader(identity), 0);
       channel.force(false);

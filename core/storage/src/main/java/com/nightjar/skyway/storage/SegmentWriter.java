@@ -66,7 +66,7 @@ final class SegmentWriter implements Closeable {
     if (endOffset > LogFrame.BLOCK_BYTES && endOffset + frame.getPaddedBytes() > segmentBytes) {
       startNextSegment();
     }
-    DurableFiles.writeFully(channel, frame.encodeFrame(segment.salt(), nextSequence), endOffset);
+    DurableFiles.writeFully(channel, frame.encodeFrame(segment, nextSequence), endOffset);
     endOffset += frame.getPaddedBytes();
     nextSequence += frame.getRecordCount();
   }
@@ -85,7 +85,7 @@ final class SegmentWriter implements Closeable {
   }
 
   private void startNextSegment() throws IOException {
-    fullSegments.add(new LogReader.SegmentExtent(segment, endOffset, nextSequence));
+    fullSegments.add(new LogReader.SegmentExtent(segment, endOffset, nextSequence, LogReader.Ending.UNWRITTEN));
     channel.close();
     segment = BackgroundWorker.awaitResult(nextSegment);
     channel = LogSegment.openForWriting(segment.file(), StandardOpenOption.DSYNC);

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.storage;
 
+import org.jspecify.annotations.Nullable;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -50,21 +51,19 @@ public final class StoppedDirectory implements Closeable {
     return Directories.listDirectories(root, "{state,corrupt-*,before-archive-*}");
   }
 
-  /** See {@link LogReader#replayLog}. A missing log has no record. */
-  public void replayLog(Path state, NodeIdentity owner, LogReplayer replayer) throws IOException {
+  /** See {@link LogReader#replayAndCheckEnd}. A missing log has no record. */
+  public @Nullable String replayLog(Path state, NodeIdentity owner, LogReplayer replayer) throws IOException {
     Path log = state.resolve("log");
-    if (Files.isDirectory(log)) {
-      LogReader.replayLog(log, owner.createLogIdentity(listFingerprints(state)), replayer);
-      // Segments are preallocated. The end of a truncated copy would pass for the end of the log.
+    if (!Files.isDirectory(log)) { return null; }
+ String doubt = LogReader.replayAndCheckEnd(log, owner.createLogIdentity(listFingerprints(state)), replayer);
+      // Before version 3, a segment does not state its preallocated length.
       for (Path file : LogSegment.listFiles(log, LogSegment.SUFFIX)) {
         if (Files.size(file) < WriteAheadLog.SEGMENT_BYTES && !LogSegment.isStrayFile(file)) {
           throw new CorruptDataException(
               file,
               "it has %d bytes, expected at least %d"
-                  .formatted(Files.size(file), WriteAheadLog.SEGMENT_BYTES));
-        }
-      }
-    }
+                  .formatted(Files.size(file), WriteAheadLog.SEGMENT_BYTES)); } }
+ return doubt;
   }
 
   /**

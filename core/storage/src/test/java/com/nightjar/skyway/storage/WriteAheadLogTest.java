@@ -1,5 +1,6 @@
 package com.nightjar.skyway.storage;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -127,6 +128,41 @@ class WriteAheadLogTest {
     assertThat(LogSegment.selectWriteOptions(512)).contains(ExtendedOpenOption.DIRECT);
     assertThat(LogSegment.selectWriteOptions(4096)).contains(ExtendedOpenOption.DIRECT);
     assertThat(LogSegment.selectWriteOptions(131_072)).containsExactly(StandardOpenOption.WRITE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4096, 32768", "8192, 32768", "12288, 16384", "12800, 13312", "8300, 16384"})
+  void zeroedTailIsCorruption(int startOffset, int endOffset) throws Exception {
+    writeLog(10);
+    Path file = LogSegment.resolveFile(directory, 2);
+    byte[] content = Files.readAllBytes(file);
+    Arrays.fill(content, startOffset, endOffset, (byte) 0);
+    Files.write(file, content);
+
+    assertThatThrownBy(this::replayLog).isInstanceOf(CorruptDataException.class);
+  }
+
+  @Test
+  void truncatedSegmentIsCorruption() throws Exception {
+    writeLog(10);
+    Path file = LogSegment.resolveFile(directory, 2);
+    Files.write(file, Arrays.copyOf(Files.readAllBytes(file), 2 * LogFrame.BLOCK_BYTES));
+
+    assertThatThrownBy(this::replayLog).isInstanceOf(CorruptDataException.class);
+  }
+
+  @Test
+  void recordsOfZerosInRecycledSegmentsAreNoCorruption() throws Exception {
+    for (int round = 0; round < 10; round++) {
+      try (TestLog test = new TestLog(directory)) {
+        assertThat(test.replayedRecords.lastEntry()).isEqualTo(records.lastEntry());
+        test.log.truncateBefore(Long.MAX_VALUE);
+        for (int byteCount : new int[] {28_000, 28_000, 28_000, 28_000, 5000}) {
+          ByteBuffer record = ByteBuffer.allocate(byteCount);
+          records.put(test.writeRecord(record), record);
+        }
+      }
+    }
   }
 
   @Test

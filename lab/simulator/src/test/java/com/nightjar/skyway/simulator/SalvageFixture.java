@@ -1,5 +1,6 @@
 package com.nightjar.skyway.simulator;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.model.CellSet;
@@ -90,8 +91,8 @@ abstract class SalvageFixture {
         .withEffects(List.of(), List.of(constraint), List.of());
   }
 
-  static Plan addTarget(Plan plan, Acknowledgement target) {
-    return plan.withEffects(plan.reservations(), plan.constraints(), List.of(target.id()));
+  static Plan addTarget(Plan plan, Acknowledgement... targets) {
+    return plan.withEffects(plan.reservations(), plan.constraints(), Stream.of(targets).map(Acknowledgement::id).toList());
   }
 
   CellSet getCells(int... shards) {

@@ -1,5 +1,8 @@
 package com.nightjar.skyway.simulator;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.Arrays;
+import java.nio.ByteBuffer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -25,6 +28,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Reordered, damaged, forked and missing inputs. */
 final class SalvageInputTest extends SalvageFixture {
+  private static final int BLOCK_BYTES = 4096;
+
   @Test
   void givesEqualOutputsInAnyOrderAndChangesNoInput() throws Exception {
     startCluster(3, 2);
@@ -95,6 +100,30 @@ final class SalvageInputTest extends SalvageFixture {
     assertThat(result.report.damagedFiles()).singleElement().asString().contains("1048576 bytes");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"zeros", "invalid last frame", "following segment"})
+  void reportsLogWhoseEndMayBeLost(String damage) throws Exception {
+    startCluster(1, 1);
+    DiskImage checkpoint = captureDisk(0, 0);
+    admitPlan(createFullFlight(0, 0));
+    Disaster disaster = createDisaster().addSurvivor(checkpoint);
+    Path log = disaster.dataDirectories.getFirst().resolve("state/log");
+    Path segment = log.resolve("0000000000000001.log");
+    byte[] content = Files.readAllBytes(segment);
+    int endOffset = findEndOffset(ByteBuffer.wrap(content));
+    switch (damage) {
+      case "zeros" -> Arrays.fill(content, endOffset, content.length, (byte) 0);
+      case "invalid last frame" -> System.arraycopy(content, BLOCK_BYTES, content, endOffset, 24);
+      default -> Files.delete(log.resolve("0000000000000002.log"));
+    }
+    Files.write(segment, content);
+
+    SalvageResult result = disaster.salvageCluster();
+
+    assertThat(result.isDamaged(script.getCell(0))).isTrue();
+    assertThat(result.report.damagedFiles()).singleElement().asString().contains(damage);
+  }
+
   @Test
   void refusesForkedDisk() throws Exception {
     List<DiskImage> images = new ArrayList<>();
@@ -122,6 +151,15 @@ final class SalvageInputTest extends SalvageFixture {
     disaster.unreachableNodes.add("machine-2");
     assertThatThrownBy(disaster::salvageCluster)
         .hasMessageContaining("half or more of a shard group");
+  }
+
+  /** Returns the offset after the last frame that has the segment's salt. */
+  private static int findEndOffset(ByteBuffer segment) {
+    int offset = BLOCK_BYTES;
+    while (segment.getLong(offset + 8) == segment.getLong(16)) {
+      offset += Math.ceilDiv(segment.getInt(offset + 4), BLOCK_BYTES) * BLOCK_BYTES;
+    }
+    return offset;
   }
 
   private static Map<Path, String> describeFiles(List<Path> roots) throws IOException {

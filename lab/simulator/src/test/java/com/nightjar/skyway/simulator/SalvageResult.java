@@ -138,17 +138,14 @@ final class SalvageResult {
       }
     }
     long position = backup.getThrough();
-    long minEndSeconds =
-        TimeUnit.MICROSECONDS.toSeconds(Positions.getMicros(position))
-            - PlanValidator.MAX_PAST_SECONDS;
+    
     for (Map.Entry<PlanId, Plan> entry : activePlansById.entrySet()) {
       Plan plan = entry.getValue();
       List<Constraint> constraints =
           plan.constraints().stream()
               .filter(constraint -> !(constraint instanceof Constraint.Freeze))
               .toList();
-      if (plan.findEnclosingWindow() instanceof Window window
-          && window.getEndSeconds() >= minEndSeconds) {
+      if (isLive(plan)) {
         assertThat(
                 end.applyPlan(
                     entry.getKey(),
@@ -160,11 +157,27 @@ final class SalvageResult {
     }
   }
 
+  private boolean isLive(Plan plan) {
+    return plan.findEnclosingWindow() instanceof Window window
+        && window.getEndSeconds()
+            >= TimeUnit.MICROSECONDS.toSeconds(Positions.getMicros(backup.getThrough()))
+                - PlanValidator.MAX_PAST_SECONDS;
+  }
+
   private void checkLoss(Submission submission, Acknowledgement answer) {
     long position = answer.verdict() == null ? answer.session() : answer.position();
     assertThat(position)
         .as("missing plan %s", answer.id())
         .isGreaterThan(Positions.parsePosition("cut", report.cut()));
+    if (Verdict.ADMITTED.equals(answer.verdict())) {
+      for (PlanId id : submission.encodedPlan().decodePlan().replaces()) {
+        if (activePlansById.get(id) instanceof Plan target && isLive(target)) {
+          assertThat(report.possiblyReplaced().get(target.operator()))
+              .as("the active targets of the missing plan %s", answer.id())
+              .contains(id);
+        }
+      }
+    }
     if (!answer.id().isChange()) {
       assertThat(IntStream.of(submission.zones()))
           .allMatch(getConfiguration().getDamagedZones()::containsZone);

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.simulator;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.checker.Violation;
@@ -182,6 +183,43 @@ final class SalvageShardTest extends SalvageFixture {
         .allMatch(result.getConfiguration()::isLostAndReplaced);
     assertThat(result.verifyListing(_ -> true).getViolations()).isEmpty();
     disaster.restoreCluster(result);
+  }
+
+  @Test
+  void withdrawsAllTargetsOfAmendmentInDoubtThatKeptPlanReplaces() throws Exception {
+    startCluster(3, 3);
+    Acknowledgement first = admitPlan(createFullFlight(0, 1));
+    Acknowledgement second = admitPlan(createFullFlight(1, 1));
+    DiskImage stale = stopNode(2, 0);
+    DiskImage checkpoint = captureDisk(1, 0);
+    Acknowledgement merged = admitPlan(addTarget(createFullFlight(2, 1, 2), first, second));
+    DiskImage logOnly = stopNode(1, 0).withStoresOf(checkpoint);
+    Acknowledgement last = admitPlan(addTarget(createFullFlight(3, 0), merged));
+    script.loop.runFor(CHECKPOINT_MICROS);
+
+    SalvageResult result = loseShardOne(logOnly).addSurvivor(stale).salvageCluster();
+
+    assertThat(result.listIdsInDoubt()).containsExactly(merged.id());
+    assertThat(List.of(first, second, last)).filteredOn(result::isActive).containsExactly(last);
+    assertThat(result.listWithdrawnIds()).containsExactlyInAnyOrder(first.id(), second.id());
+  }
+
+  @Test
+  void reportsPlansThatLostAmendmentMayHaveReplaced() throws Exception {
+    startCluster(3, 2);
+    Acknowledgement first = admitPlan(createFullFlight(0, 1));
+    Acknowledgement second = admitPlan(createFullFlight(1, 1));
+    Acknowledgement crossing = admitPlan(createFullFlight(4, 0, 1));
+    DiskImage stale = stopNode(1, 0);
+    Acknowledgement merged = admitPlan(addTarget(createFullFlight(2, 1), first, second));
+    Acknowledgement last = admitPlan(addTarget(createFullFlight(3, 0, 1), merged));
+    script.loop.runFor(CHECKPOINT_MICROS);
+
+    SalvageResult result = loseShardOne(stale).salvageCluster();
+
+    assertThat(result.listWithdrawnIds()).containsExactly(first.id());
+    assertThat(List.of(second, crossing, last)).allMatch(result::isActive);
+    assertThat(result.report.possiblyReplaced()).isEqualTo(Map.of("operator", List.of(second.id())));
   }
 
   @Test

@@ -1,5 +1,9 @@
 package com.nightjar.skyway.server.salvage;
 
+import com.nightjar.skyway.model.EncodedPlan;
+import java.util.HashSet;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.OriginalIds;
 import com.nightjar.skyway.model.PlanId;
@@ -14,16 +18,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
+
 
 /**
  * What the kept amendments above the cut prove: their targets and all earlier versions with their
- * original id are inactive, even if the versions in between are lost.
+ * original id are inactive, even if the versions in between are lost. A target that is in
+ * doubt was admitted, so its own targets are inactive too.
  */
 final class LaterVersions {
   private final RetainedPlans plans;
   private final Coverage coverage;
-  private final Set<PlanId> idsInDoubt;
+  private final Map<PlanId, OpenAttempt> attemptsInDoubtById = new HashMap<>();
+  private final Set<PlanId> replacedIds = new HashSet<>();
   private final Map<PlanId, Long> lastPositionByOriginalId = new HashMap<>();
   private final Set<PlanId> missingIds = new LinkedHashSet<>();
 
@@ -31,10 +37,7 @@ final class LaterVersions {
       throws IOException {
     this.coverage = coverage;
     plans = reconstruction.plans;
-    idsInDoubt =
-        reconstruction.listAttemptsInDoubt().stream()
-            .map(OpenAttempt::getId)
-            .collect(Collectors.toSet());
+    reconstruction.listAttemptsInDoubt().forEach(attempt -> attemptsInDoubtById.putIfAbsent(attempt.getId(), attempt));
     // A flight that was replaced before oldestMicros has ended, so it cannot be filed again.
     long oldestMicros =
         Positions.getMicros(reconstruction.getLastPosition())
@@ -54,8 +57,7 @@ final class LaterVersions {
 
   /** Returns whether a later version of the retained {@code plan} is admitted. */
   boolean hasLaterVersion(DecidedPlan plan) {
-    return plan.position()
-        < lastPositionByOriginalId.getOrDefault(
+    return replacedIds.contains(plan.getId()) || plan.position() < lastPositionByOriginalId.getOrDefault(
             OriginalIds.getOriginalId(plan.plan()), Positions.ORIGIN);
   }
 
@@ -65,22 +67,33 @@ final class LaterVersions {
   }
 
   private void addPlan(DecidedPlan plan) {
-    List<PlanId> earlierIds = new ArrayList<>(RetainedPlans.listTargetIds(plan.plan()));
-    if (earlierIds.isEmpty() || plan.verdict().status() != Status.ADMITTED) {
+    if (plan.verdict().status() != Status.ADMITTED) {
       return;
     }
-    PlanId originalId = OriginalIds.getOriginalId(plan.plan());
-    if (!originalId.equals(plan.getId())) {
-      earlierIds.add(originalId);
-      lastPositionByOriginalId.computeIfPresent(
-          originalId, (_, position) -> Math.max(position, plan.position()));
-    }
-    for (PlanId id : earlierIds) {
-      boolean mayBeMissing =
-          idsInDoubt.contains(id) || coverage.getKnownPosition(id.getHomeZone()) < plan.position();
-      if (mayBeMissing && plans.findPlanById(id) == null) {
+    Deque<PlanId> earlierIds = new ArrayDeque<>(recordVersion(plan.plan(), plan.position()));
+    while (earlierIds.poll() instanceof PlanId id) {
+      if (plans.findPlanById(id) instanceof DecidedPlan earlier) {
+        if (earlier.position() < plan.position()) {
+          replacedIds.add(id);
+        }
+      } else if (attemptsInDoubtById.get(id) instanceof OpenAttempt attempt) {
+        if (missingIds.add(id)) {
+          earlierIds.addAll(recordVersion(attempt.payload.plan(), attempt.position));
+        }
+      } else if (coverage.getKnownPosition(id.getHomeZone()) < plan.position()) {
         missingIds.add(id);
       }
     }
+  }
+
+  /** Records the admitted {@code plan}, and returns the earlier versions that it names. */
+  private List<PlanId> recordVersion(EncodedPlan plan, long position) {
+    List<PlanId> earlierIds = new ArrayList<>(RetainedPlans.listTargetIds(plan));
+    PlanId originalId = earlierIds.isEmpty() ? plan.id() : OriginalIds.getOriginalId(plan);
+    if (!originalId.equals(plan.id())) {
+      earlierIds.add(originalId);
+      lastPositionByOriginalId.computeIfPresent(originalId, (_, last) -> Math.max(last, position));
+    }
+    return earlierIds;
   }
 }

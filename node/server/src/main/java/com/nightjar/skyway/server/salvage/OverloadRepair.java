@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.salvage;
 
+import java.util.TreeMap;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.model.DecidedPlan;
@@ -38,6 +39,9 @@ final class OverloadRepair {
    *     target_inactive} if a later version of it is kept
    */
   record Withdrawal(DecidedPlan plan, Verdict verdict, EncodedPlan replacement) {}
+
+  /** See {@link SalvageReport#possiblyReplaced}. */
+  record Result(List<Withdrawal> withdrawals, Map<String, List<PlanId>> possiblyReplaced) {}
 
   private enum Priority {
     STARTED_FLIGHT,
@@ -78,7 +82,7 @@ final class OverloadRepair {
     activeSet = new ActiveSet(airspace, plans.listChanges(), lastPosition);
   }
 
-  List<Withdrawal> listWithdrawals() {
+  Result repairPlans() {
     long minEndSeconds =
         TimeUnit.MICROSECONDS.toSeconds(Positions.getMicros(lastPosition))
             - PlanValidator.MAX_PAST_SECONDS
@@ -96,12 +100,14 @@ final class OverloadRepair {
                     .thenComparingLong(candidate -> -candidate.plan().position()))
             .toList();
     List<Withdrawal> withdrawals = new ArrayList<>();
+    Map<String, List<PlanId>> possiblyReplaced = new TreeMap<>();
     for (Candidate candidate : candidates) {
       if (laterVersions.hasLaterVersion(candidate.plan())) {
         withdrawals.add(cancelEarlierVersion(candidate.plan()));
         continue;
       }
-      Verdict verdict = activeSet.addPlan(candidate.plan().plan());
+      EncodedPlan active = candidate.plan().plan();
+      Verdict verdict = activeSet.addPlan(active);
       if (verdict.status() != Status.ADMITTED) {
         EncodedPlan replacement =
             OriginalIds.annotatePlan(
@@ -113,9 +119,18 @@ final class OverloadRepair {
         }
         replacementsById.put(replacement.id(), replacement);
         withdrawals.add(new Withdrawal(candidate.plan(), verdict, replacement));
+        if (replacement.decodePlan().findEnclosingWindow() == null) {
+          continue;
+        }
+        active = replacement;
+      }
+      if (candidate.activePosition() != Coverage.COMPLETE) {
+        possiblyReplaced
+            .computeIfAbsent(PlanCodec.decodeOperator(active.content()), _ -> new ArrayList<>())
+            .add(active.id());
       }
     }
-    return withdrawals;
+    return new Result(withdrawals, possiblyReplaced);
   }
 
   /** The cancellation has no original id, because it would then be the last version. */

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.salvage;
 
+import java.util.Map;
 import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.ConflictAnswer;
 import com.nightjar.skyway.api.Layout;
@@ -119,10 +120,9 @@ public final class Salvage {
             .mapToObj(this::describePartition)
             .toList();
     DamagedZones newDamage = findDamagedZones(partitions);
-    List<SalvageReport.Withdrawal> withdrawals =
-        newDamage.equals(DamagedZones.NONE) && reconstruction.listAttemptsInDoubt().isEmpty()
-            ? List.of()
-            : repairOverloads();
+    OverloadRepair.Result repair = newDamage.equals(DamagedZones.NONE) && reconstruction.listAttemptsInDoubt().isEmpty()
+            ? new OverloadRepair.Result(List.of(), Map.of()) : repairOverloads();
+    List<SalvageReport.Withdrawal> withdrawals = fileWithdrawals(repair);
     List<SalvageReport.PlanInDoubt> inDoubt =
         reconstruction.listAttemptsInDoubt().stream()
             .collect(
@@ -144,8 +144,7 @@ public final class Salvage {
                 layout.shardMap(),
                 inDoubt,
                 withdrawals,
-                laterVersions.listMissingIds(),
-                hasDamagedZones,
+                laterVersions.listMissingIds(), repair.possiblyReplaced(), hasDamagedZones,
                 request.lostNodes().stream().sorted().toList(),
                 request.unreachableNodes().stream().sorted().toList(),
                 List.copyOf(survivors.damagedFiles));
@@ -165,12 +164,14 @@ public final class Salvage {
                         + "\n")));
   }
 
-  private List<SalvageReport.Withdrawal> repairOverloads() {
+  private OverloadRepair.Result repairOverloads() {
     progress.accept("checking that the live plans fit together");
+    return new OverloadRepair(layout.airspace(), reconstruction, coverage, laterVersions).repairPlans();
+  }
+
+  private List<SalvageReport.Withdrawal> fileWithdrawals(OverloadRepair.Result repair) {
     List<SalvageReport.Withdrawal> withdrawals = new ArrayList<>();
-    for (OverloadRepair.Withdrawal withdrawal :
-        new OverloadRepair(layout.airspace(), reconstruction, coverage, laterVersions)
-            .listWithdrawals()) {
+    for (OverloadRepair.Withdrawal withdrawal : repair.withdrawals()) {
       var _ = history.admitPlan(withdrawal.replacement());
       Plan replacement = withdrawal.replacement().decodePlan();
       withdrawals.add(

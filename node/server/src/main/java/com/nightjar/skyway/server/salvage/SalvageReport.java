@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.salvage;
 
+import java.util.Map;
 import com.nightjar.skyway.api.ConflictAnswer;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param replayedCount the plans whose verdicts come from the logs
  * @param shardMap assigns the zones to {@code partitions}
  * @param replacedPlans missing plans of which a later version is kept
+ * @param possiblyReplaced by operator, the live plans that stay active although a missing plan may
+ *     have replaced them or the plan of which they are the remainder
  */
 public record SalvageReport(
     String digest,
@@ -26,7 +29,7 @@ public record SalvageReport(
     ShardMap shardMap,
     List<PlanInDoubt> inDoubt,
     List<Withdrawal> withdrawals,
-    List<PlanId> replacedPlans,
+    List<PlanId> replacedPlans, Map<String, List<PlanId>> possiblyReplaced,
     boolean hasDamagedZones,
     List<String> lostNodes,
     List<String> unreachableNodes,

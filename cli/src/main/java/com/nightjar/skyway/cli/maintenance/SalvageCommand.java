@@ -117,7 +117,8 @@ public final class SalvageCommand implements Callable<Integer> {
         "Plans decided from the logs: %d, in doubt: %d, withdrawn: %d, active but possibly replaced: %d. See %s.%n",
         report.replayedCount(),
         report.inDoubt().size(),
-        report.withdrawals().size(), report.possiblyReplaced().values().stream().mapToInt(List::size).sum(),
+        report.withdrawals().size(),
+        report.possiblyReplaced().values().stream().mapToInt(List::size).sum(),
         Salvage.getReportFile(outputFile));
     output.printf(
         "Next: skyway restore --backup %s --cluster %s --output NEW_CLUSTER_DIR --output-data-root NEW_DATA%n",

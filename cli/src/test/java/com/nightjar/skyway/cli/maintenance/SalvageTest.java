@@ -1,7 +1,5 @@
 package com.nightjar.skyway.cli.maintenance;
 
-import com.nightjar.skyway.model.StateSummary;
-import com.nightjar.skyway.model.DecidedPlan;
 import static com.nightjar.skyway.cli.maintenance.TestCluster.runCommand;
 import static com.nightjar.skyway.cli.maintenance.TestCluster.writeTopology;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,11 +15,13 @@ import com.nightjar.skyway.client.Feed;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Cells;
+import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Reservation;
+import com.nightjar.skyway.model.StateSummary;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.model.Zones;
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
@@ -163,13 +163,15 @@ final class SalvageTest {
   @ValueSource(strings = {"format-1.zip", "format-2.zip"})
   void readsReleasedFormat(String fixtureName) throws Exception {
     extractFixture(fixtureName);
-    assertThat(runSalvage(0))
-        .contains("releases up to 0.3.0", "may be lost", "in doubt: 0");
+    assertThat(runSalvage(0)).contains("releases up to 0.3.0", "may be lost", "in doubt: 0");
     List<DecidedPlan> plans = new ArrayList<>();
     StateSummary summary = new BackupFile(directory.resolve("salvaged")).scanPlans(plans::add);
     DecidedPlan damagedZonesChange = plans.getLast();
     assertThat(damagedZonesChange.isAdmittedChange()).isTrue();
-    assertThat(summary.subtractSummary(StateSummary.EMPTY.addPlan(damagedZonesChange, List.of())).formatDigest())
+    assertThat(
+            summary
+                .subtractSummary(StateSummary.EMPTY.addPlan(damagedZonesChange, List.of()))
+                .formatDigest())
         .isEqualTo(Files.readString(directory.resolve("digest")));
     restoreCluster();
   }

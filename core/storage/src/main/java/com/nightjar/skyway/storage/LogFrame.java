@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Layout: CRC32C of the rest (4 bytes), byte count without padding (4), the segment's salt (8),
  * first sequence number (8), then each record as length (4) and content. Zeros pad the frame to
- * {@link #BLOCK_BYTES}, so no write touches a block that holds durable records. On disk, all after the
- * sequence number is XORed with {@link LogSegment#getMask}.
+ * {@link #BLOCK_BYTES}, so no write touches a block that holds durable records. On disk, all after
+ * the sequence number is XORed with {@link LogSegment#getMask}.
  */
 final class LogFrame {
   static final int BLOCK_BYTES = 4096;

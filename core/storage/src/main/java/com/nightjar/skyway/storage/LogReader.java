@@ -1,12 +1,12 @@
 package com.nightjar.skyway.storage;
 
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replays a log directory without changing it.
@@ -129,7 +129,8 @@ public final class LogReader {
     if (content.limit() < segment.filledBytes()) {
       throw new CorruptDataException(
           segment.file(),
-          "it has %d bytes, expected at least %d".formatted(content.limit(), segment.filledBytes()));
+          "it has %d bytes, expected at least %d"
+              .formatted(content.limit(), segment.filledBytes()));
     }
     for (int offset = endOffset; offset < segment.filledBytes(); offset += SECTOR_BYTES) {
       if (isZeroSector(content, offset)) {

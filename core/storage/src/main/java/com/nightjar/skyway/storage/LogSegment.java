@@ -25,8 +25,8 @@ import java.util.stream.Stream;
  *
  * @param salt a random value that each frame repeats, so that neither the old content of a recycled
  *     file nor the content of a record can pass for a frame
- * @param filledBytes the length of the file's prefix in which no sector ever holds only zeros. It is
- *     0 before version 3, whose unwritten space is zeros
+ * @param filledBytes the length of the file's prefix in which no sector ever holds only zeros. It
+ *     is 0 before version 3, whose unwritten space is zeros
  */
 record LogSegment(Path file, long number, long salt, int filledBytes) {
   static final String SUFFIX = ".log";
@@ -94,7 +94,8 @@ record LogSegment(Path file, long number, long salt, int filledBytes) {
     }
     int version = content.getInt(4);
     int textOffset = IDENTITY_OFFSET + Character.BYTES;
-    int textEndOffset = version == 1 ? IDENTITY_OFFSET : textOffset + content.getChar(IDENTITY_OFFSET);
+    int textEndOffset =
+        version == 1 ? IDENTITY_OFFSET : textOffset + content.getChar(IDENTITY_OFFSET);
     int checksumOffset = textEndOffset + (version < 3 ? 0 : Integer.BYTES);
     if (checksumOffset + Integer.BYTES > LogFrame.BLOCK_BYTES
         || content.getInt(checksumOffset)
@@ -116,7 +117,8 @@ record LogSegment(Path file, long number, long salt, int filledBytes) {
           "%s is an intact segment with number %x and version %d, which does not belong under that name"
               .formatted(file, number, version));
     }
-    return new LogSegment(file, number, content.getLong(16), version < 3 ? 0 : content.getInt(textEndOffset));
+    return new LogSegment(
+        file, number, content.getLong(16), version < 3 ? 0 : content.getInt(textEndOffset));
   }
 
   /** Returns the value that keeps zeros in a record from being zeros on disk. */

@@ -1,7 +1,7 @@
 package com.nightjar.skyway.storage;
 
-import java.lang.foreign.MemorySegment;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -82,7 +82,8 @@ final class SegmentPool implements AutoCloseable {
 
   private LogSegment createSegment(long number) throws IOException {
     LogSegment segment =
-        new LogSegment(LogSegment.resolveFile(directory, number), number, random.nextLong(), segmentBytes);
+        new LogSegment(
+            LogSegment.resolveFile(directory, number), number, random.nextLong(), segmentBytes);
     Path file =
         spareFiles.isEmpty()
             ? Files.createFile(resolveSpareFile(segment.salt()))

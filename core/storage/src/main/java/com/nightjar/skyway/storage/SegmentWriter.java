@@ -85,7 +85,8 @@ final class SegmentWriter implements Closeable {
   }
 
   private void startNextSegment() throws IOException {
-    fullSegments.add(new LogReader.SegmentExtent(segment, endOffset, nextSequence, LogReader.Ending.UNWRITTEN));
+    fullSegments.add(
+        new LogReader.SegmentExtent(segment, endOffset, nextSequence, LogReader.Ending.UNWRITTEN));
     channel.close();
     segment = BackgroundWorker.awaitResult(nextSegment);
     channel = LogSegment.openForWriting(segment.file(), StandardOpenOption.DSYNC);

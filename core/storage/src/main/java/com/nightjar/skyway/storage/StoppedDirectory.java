@@ -1,6 +1,5 @@
 package com.nightjar.skyway.storage;
 
-import org.jspecify.annotations.Nullable;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -14,6 +13,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link DataDirectory} of any format that is only read. No node can open it, and its stores stay
@@ -52,18 +52,25 @@ public final class StoppedDirectory implements Closeable {
   }
 
   /** See {@link LogReader#replayAndCheckEnd}. A missing log has no record. */
-  public @Nullable String replayLog(Path state, NodeIdentity owner, LogReplayer replayer) throws IOException {
+  public @Nullable String replayLog(Path state, NodeIdentity owner, LogReplayer replayer)
+      throws IOException {
     Path log = state.resolve("log");
-    if (!Files.isDirectory(log)) { return null; }
- String doubt = LogReader.replayAndCheckEnd(log, owner.createLogIdentity(listFingerprints(state)), replayer);
-      // Before version 3, a segment does not state its preallocated length.
-      for (Path file : LogSegment.listFiles(log, LogSegment.SUFFIX)) {
-        if (Files.size(file) < WriteAheadLog.SEGMENT_BYTES && !LogSegment.isStrayFile(file)) {
-          throw new CorruptDataException(
-              file,
-              "it has %d bytes, expected at least %d"
-                  .formatted(Files.size(file), WriteAheadLog.SEGMENT_BYTES)); } }
- return doubt;
+    if (!Files.isDirectory(log)) {
+      return null;
+    }
+    String doubt =
+        LogReader.replayAndCheckEnd(
+            log, owner.createLogIdentity(listFingerprints(state)), replayer);
+    // Before version 3, a segment does not state its preallocated length.
+    for (Path file : LogSegment.listFiles(log, LogSegment.SUFFIX)) {
+      if (Files.size(file) < WriteAheadLog.SEGMENT_BYTES && !LogSegment.isStrayFile(file)) {
+        throw new CorruptDataException(
+            file,
+            "it has %d bytes, expected at least %d"
+                .formatted(Files.size(file), WriteAheadLog.SEGMENT_BYTES));
+      }
+    }
+    return doubt;
   }
 
   /**

@@ -1,6 +1,5 @@
 package com.nightjar.skyway.simulator;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.model.CellSet;
@@ -16,6 +15,7 @@ import java.security.GeneralSecurityException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Scripts a simulated cluster up to a disaster. A flight of 3 units fills a cell. */
@@ -92,7 +92,10 @@ abstract class SalvageFixture {
   }
 
   static Plan addTarget(Plan plan, Acknowledgement... targets) {
-    return plan.withEffects(plan.reservations(), plan.constraints(), Stream.of(targets).map(Acknowledgement::id).toList());
+    return plan.withEffects(
+        plan.reservations(),
+        plan.constraints(),
+        Stream.of(targets).map(Acknowledgement::id).toList());
   }
 
   CellSet getCells(int... shards) {

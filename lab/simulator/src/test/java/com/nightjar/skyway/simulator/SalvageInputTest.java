@@ -1,8 +1,5 @@
 package com.nightjar.skyway.simulator;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.Arrays;
-import java.nio.ByteBuffer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,11 +8,13 @@ import com.nightjar.skyway.replica.Acknowledgement;
 import com.nightjar.skyway.server.salvage.Salvage;
 import com.nightjar.skyway.storage.DurableFiles;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +24,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reordered, damaged, forked and missing inputs. */
 final class SalvageInputTest extends SalvageFixture {

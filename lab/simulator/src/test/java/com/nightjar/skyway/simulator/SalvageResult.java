@@ -138,7 +138,7 @@ final class SalvageResult {
       }
     }
     long position = backup.getThrough();
-    
+
     for (Map.Entry<PlanId, Plan> entry : activePlansById.entrySet()) {
       Plan plan = entry.getValue();
       List<Constraint> constraints =

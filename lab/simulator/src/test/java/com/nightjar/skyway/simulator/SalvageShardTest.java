@@ -1,6 +1,5 @@
 package com.nightjar.skyway.simulator;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.checker.Violation;
@@ -20,6 +19,7 @@ import com.nightjar.skyway.replica.Acknowledgement;
 import com.nightjar.skyway.server.salvage.SalvageReport;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -219,7 +219,8 @@ final class SalvageShardTest extends SalvageFixture {
 
     assertThat(result.listWithdrawnIds()).containsExactly(first.id());
     assertThat(List.of(second, crossing, last)).allMatch(result::isActive);
-    assertThat(result.report.possiblyReplaced()).isEqualTo(Map.of("operator", List.of(second.id())));
+    assertThat(result.report.possiblyReplaced())
+        .isEqualTo(Map.of("operator", List.of(second.id())));
   }
 
   @Test

@@ -1,29 +1,28 @@
 package com.nightjar.skyway.server.salvage;
 
-import com.nightjar.skyway.model.EncodedPlan;
-import java.util.HashSet;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.OriginalIds;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Status;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
-
 /**
  * What the kept amendments above the cut prove: their targets and all earlier versions with their
- * original id are inactive, even if the versions in between are lost. A target that is in
- * doubt was admitted, so its own targets are inactive too.
+ * original id are inactive, even if the versions in between are lost. A target that is in doubt was
+ * admitted, so its own targets are inactive too.
  */
 final class LaterVersions {
   private final RetainedPlans plans;
@@ -37,7 +36,9 @@ final class LaterVersions {
       throws IOException {
     this.coverage = coverage;
     plans = reconstruction.plans;
-    reconstruction.listAttemptsInDoubt().forEach(attempt -> attemptsInDoubtById.putIfAbsent(attempt.getId(), attempt));
+    reconstruction
+        .listAttemptsInDoubt()
+        .forEach(attempt -> attemptsInDoubtById.putIfAbsent(attempt.getId(), attempt));
     // A flight that was replaced before oldestMicros has ended, so it cannot be filed again.
     long oldestMicros =
         Positions.getMicros(reconstruction.getLastPosition())
@@ -57,8 +58,10 @@ final class LaterVersions {
 
   /** Returns whether a later version of the retained {@code plan} is admitted. */
   boolean hasLaterVersion(DecidedPlan plan) {
-    return replacedIds.contains(plan.getId()) || plan.position() < lastPositionByOriginalId.getOrDefault(
-            OriginalIds.getOriginalId(plan.plan()), Positions.ORIGIN);
+    return replacedIds.contains(plan.getId())
+        || plan.position()
+            < lastPositionByOriginalId.getOrDefault(
+                OriginalIds.getOriginalId(plan.plan()), Positions.ORIGIN);
   }
 
   /** Returns the plans that are not kept, although a later version of them is. */

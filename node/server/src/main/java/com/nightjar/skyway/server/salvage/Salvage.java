@@ -1,6 +1,5 @@
 package com.nightjar.skyway.server.salvage;
 
-import java.util.Map;
 import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.ConflictAnswer;
 import com.nightjar.skyway.api.Layout;
@@ -27,6 +26,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -120,8 +120,10 @@ public final class Salvage {
             .mapToObj(this::describePartition)
             .toList();
     DamagedZones newDamage = findDamagedZones(partitions);
-    OverloadRepair.Result repair = newDamage.equals(DamagedZones.NONE) && reconstruction.listAttemptsInDoubt().isEmpty()
-            ? new OverloadRepair.Result(List.of(), Map.of()) : repairOverloads();
+    OverloadRepair.Result repair =
+        newDamage.equals(DamagedZones.NONE) && reconstruction.listAttemptsInDoubt().isEmpty()
+            ? new OverloadRepair.Result(List.of(), Map.of())
+            : repairOverloads();
     List<SalvageReport.Withdrawal> withdrawals = fileWithdrawals(repair);
     List<SalvageReport.PlanInDoubt> inDoubt =
         reconstruction.listAttemptsInDoubt().stream()
@@ -144,7 +146,9 @@ public final class Salvage {
                 layout.shardMap(),
                 inDoubt,
                 withdrawals,
-                laterVersions.listMissingIds(), repair.possiblyReplaced(), hasDamagedZones,
+                laterVersions.listMissingIds(),
+                repair.possiblyReplaced(),
+                hasDamagedZones,
                 request.lostNodes().stream().sorted().toList(),
                 request.unreachableNodes().stream().sorted().toList(),
                 List.copyOf(survivors.damagedFiles));
@@ -166,7 +170,8 @@ public final class Salvage {
 
   private OverloadRepair.Result repairOverloads() {
     progress.accept("checking that the live plans fit together");
-    return new OverloadRepair(layout.airspace(), reconstruction, coverage, laterVersions).repairPlans();
+    return new OverloadRepair(layout.airspace(), reconstruction, coverage, laterVersions)
+        .repairPlans();
   }
 
   private List<SalvageReport.Withdrawal> fileWithdrawals(OverloadRepair.Result repair) {

@@ -1,12 +1,12 @@
 package com.nightjar.skyway.server.salvage;
 
-import java.util.Map;
 import com.nightjar.skyway.api.ConflictAnswer;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.ShardMap;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +29,8 @@ public record SalvageReport(
     ShardMap shardMap,
     List<PlanInDoubt> inDoubt,
     List<Withdrawal> withdrawals,
-    List<PlanId> replacedPlans, Map<String, List<PlanId>> possiblyReplaced,
+    List<PlanId> replacedPlans,
+    Map<String, List<PlanId>> possiblyReplaced,
     boolean hasDamagedZones,
     List<String> lostNodes,
     List<String> unreachableNodes,

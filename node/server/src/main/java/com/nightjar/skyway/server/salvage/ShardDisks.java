@@ -47,7 +47,10 @@ final class ShardDisks {
       StoppedLog log = new StoppedLog(layout.topology().regions().size());
       boolean hasAllVotes = isLatestDisk && path.equals(directory.getCurrentState());
       try {
-        if (directory.replayLog(path, owner, log::replayRecord) instanceof String doubt) { onDamage.accept(doubt); hasAllVotes = false; }
+        if (directory.replayLog(path, owner, log::replayRecord) instanceof String doubt) {
+          onDamage.accept(doubt);
+          hasAllVotes = false;
+        }
       } catch (CorruptDataException damage) {
         onDamage.accept(String.valueOf(damage.getMessage()));
         hasAllVotes = false;

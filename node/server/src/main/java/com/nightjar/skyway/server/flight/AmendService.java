@@ -2,18 +2,21 @@ package com.nightjar.skyway.server.flight;
 
 import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.SubmitAnswer;
+import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.AmendRequest;
 import com.nightjar.skyway.model.Amendments;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.replica.ReplicaService;
 import com.nightjar.skyway.server.filing.PlanService;
 import com.nightjar.skyway.server.request.RequestContext;
-import com.nightjar.skyway.server.service.ApiServices;
+import com.nightjar.skyway.server.request.WorkerPool;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Files the amendment of one version of a flight. The plan replaces exactly that version, so of all
@@ -23,10 +26,23 @@ public final class AmendService {
   /** A request waits for an {@code as_of} that is up to this far ahead. A later one is refused. */
   private static final Duration MAX_CLOCK_WAIT = Duration.ofSeconds(3);
 
-  private final ApiServices services;
+  private final Supplier<Airspace> airspace;
+  private final ReplicaService replica;
+  private final PlanService plans;
+  private final FlightService flights;
+  private final WorkerPool workers;
 
-  public AmendService(ApiServices services) {
-    this.services = services;
+  public AmendService(
+      Supplier<Airspace> airspace,
+      ReplicaService replica,
+      PlanService plans,
+      FlightService flights,
+      WorkerPool workers) {
+    this.airspace = airspace;
+    this.replica = replica;
+    this.plans = plans;
+    this.flights = flights;
+    this.workers = workers;
   }
 
   /** Responds as {@link PlanService#submitPlan} does. */
@@ -36,7 +52,7 @@ public final class AmendService {
       AmendCall call,
       long waitMillis,
       Function<SubmitAnswer, R> formatter) {
-    PlanService plans = services.plans();
+
     return plans
         .readTarget(context, id)
         .thenCompose(target ->
@@ -51,26 +67,23 @@ public final class AmendService {
                               id,
                               target.plan().decodePlan(),
                               ListedPlan.convertMicros(target.getFiledMicros()),
-                              services.config().layouts().getAirspace());
+                              airspace.get());
                       CompletableFuture<R> response =
                           plans.submitPlan(context, plan, waitMillis, formatter);
-                      services.replica().flushRequests();
+                      replica.flushRequests();
                       return response;
                     },
-                    services.workers()));
+                    workers));
   }
 
   private CompletableFuture<AmendRequest> resolveRequest(RequestContext context, AmendCall call) {
     return call.coordinates() == null
         ? CompletableFuture.completedFuture(call.request())
-        : services
-            .flights()
-            .runConversion(
-                context, () -> call.convertCoordinates(services.config().layouts().getAirspace()));
+        : flights.runConversion(context, () -> call.convertCoordinates(airspace.get()));
   }
 
   private CompletableFuture<Boolean> waitUntil(Instant time) {
-    Duration lead = ListedPlan.convertMicros(services.replica().getServiceMicros()).until(time);
+    Duration lead = ListedPlan.convertMicros(replica.getServiceMicros()).until(time);
     return lead.isPositive() && lead.compareTo(MAX_CLOCK_WAIT) <= 0
         ? new CompletableFuture<Boolean>()
             .completeOnTimeout(true, lead.toNanos(), TimeUnit.NANOSECONDS)

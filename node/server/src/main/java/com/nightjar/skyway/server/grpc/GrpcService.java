@@ -12,7 +12,6 @@ import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.server.admin.QuarantineService;
 import com.nightjar.skyway.server.feed.FeedService;
 import com.nightjar.skyway.server.filing.PlanService;
-import com.nightjar.skyway.server.flight.AmendService;
 import com.nightjar.skyway.server.flight.FlightService;
 import com.nightjar.skyway.server.grpc.v1.SkywayGrpc;
 import com.nightjar.skyway.server.grpc.v1.SkywayProto;
@@ -89,7 +88,8 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
         observer,
         /* isSubmission= */ true,
         context ->
-            new AmendService(services)
+            services
+                .amendments()
                 .amendPlan(
                     context,
                     PlanId.parseId(request.getId()),

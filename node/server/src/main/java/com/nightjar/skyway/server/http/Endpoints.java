@@ -30,7 +30,6 @@ import com.nightjar.skyway.server.configuration.ApiConfig;
 import com.nightjar.skyway.server.configuration.GridAnswer;
 import com.nightjar.skyway.server.filing.PlanService;
 import com.nightjar.skyway.server.flight.AmendCall;
-import com.nightjar.skyway.server.flight.AmendService;
 import com.nightjar.skyway.server.flight.FlightRequest;
 import com.nightjar.skyway.server.flight.FlightService;
 import com.nightjar.skyway.server.read.ListRequest;
@@ -194,7 +193,8 @@ final class Endpoints {
   }
 
   private CompletableFuture<Response> amendPlan(Request request, RequestContext context) {
-    return new AmendService(services)
+    return services
+        .amendments()
         .amendPlan(
             context,
             request.getPlanId(),

@@ -2,7 +2,6 @@ package com.nightjar.skyway.server.limits;
 
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.RequestException;
-import com.nightjar.skyway.server.read.ResponseBudget;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +27,7 @@ public final class BufferBudget {
   public static final long EXCESS_TIMEOUT_SECONDS = 3;
 
   private static final long MAX_REQUEST_BYTES = 128L << 20;
+  private static final long MAX_ANSWER_BYTES = 256L << 20;
 
   private final SharedQuota anonymousQuota =
       new SharedQuota("bytes of requests without a verified token", 64L << 20);
@@ -42,10 +42,26 @@ public final class BufferBudget {
           "bytes of flow-control windows of SubmitPlans calls", 256L << 20);
   private final SharedQuota windowExtensionQuota =
       new SharedQuota("bytes of enlarged flow-control windows", 48L << 20);
-  private final ResponseBudget responses;
+  private final SharedQuota answerQuota =
+      SharedQuota.createWithReserve("bytes of unsent answers", MAX_ANSWER_BYTES);
 
-  public BufferBudget(ResponseBudget responses) {
-    this.responses = responses;
+  /**
+   * Returns the action that releases the reservation, to be run once. What {@code lease} already
+   * holds never counts against the request, so it succeeds if it is alone.
+   */
+  public Runnable reserveAnswerRemainder(String account, long byteCount, @Nullable Lease lease) {
+    return answerQuota.reserveAmount(
+        account, byteCount, lease == null ? 0 : lease.getAnswerBytes());
+  }
+
+  /** Returns the action that releases the reservation, to be run once. */
+  public Runnable reserveLargeAnswer(String account, long byteCount) {
+    if (byteCount > MAX_ANSWER_BYTES) {
+      throw RequestException.createLimitExceeded(
+          "the answer needs over %d MiB of memory; read a smaller area or page",
+          MAX_ANSWER_BYTES >> 20);
+    }
+    return answerQuota.reserveAmount(account, byteCount);
   }
 
   /** Returns the action that releases the reservation, or null if the window must stay small. */
@@ -110,12 +126,12 @@ public final class BufferBudget {
       SharedQuota quota = findCommonQuota(account, byteCount);
       release =
           quota == null
-              ? responses.reserveBytes(account, byteCount)
+              ? reserveLargeAnswer(account, byteCount)
               : quota.reserveAmount(account, byteCount);
       answerBytes = quota == null ? byteCount : 0;
     }
 
-    /** Returns what the lease holds of the {@link ResponseBudget}. */
+    /** Returns what the lease holds of the quota of large answers. */
     public synchronized long getAnswerBytes() {
       return answerBytes;
     }

@@ -2,24 +2,25 @@ package com.nightjar.skyway.server.read;
 
 import com.nightjar.skyway.api.ListingAnswer;
 import com.nightjar.skyway.api.OccupancyAnswer;
-import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.server.configuration.GridAnswer;
 import com.nightjar.skyway.server.limits.BufferBudget;
-import com.nightjar.skyway.server.limits.SharedQuota;
 import com.nightjar.skyway.server.request.RequestContext;
 
 /**
  * Bounds the heap that large answers hold while their clients read them. The sizes are estimates.
  */
 public final class ResponseBudget {
-  private static final long MAX_BYTES = 256L << 20;
+
   private static final long BUFFER_BYTES = 32 << 10;
   private static final long OCCUPANCY_ENTRY_BYTES = 56;
   private static final long GRID_CELL_BYTES = 256;
   private static final long LISTED_PLAN_BYTES = 1024;
 
-  private final SharedQuota quota =
-      SharedQuota.createWithReserve("bytes of unsent answers", MAX_BYTES);
+  private final BufferBudget buffers;
+
+  public ResponseBudget(BufferBudget buffers) {
+    this.buffers = buffers;
+  }
 
   /** Returns the action that releases the reservation, to be run once. */
   public Runnable reserveResponse(RequestContext context, OccupancyAnswer answer) {
@@ -34,21 +35,11 @@ public final class ResponseBudget {
 
   /** Returns the action that releases the reservation, to be run once. */
   public Runnable reserveResponse(RequestContext context, GridAnswer answer) {
-    return reserveBytes(context.account(), BUFFER_BYTES + answer.cells().size() * GRID_CELL_BYTES);
+    return buffers.reserveLargeAnswer(
+        context.account(), BUFFER_BYTES + answer.cells().size() * GRID_CELL_BYTES);
   }
 
-  public Runnable reserveBytes(String account, long byteCount) {
-    if (byteCount > MAX_BYTES) {
-      throw RequestException.createLimitExceeded(
-          "the answer needs over %d MiB of memory; read a smaller area or page", MAX_BYTES >> 20);
-    }
-    return quota.reserveAmount(account, byteCount);
-  }
-
-  /** What a request already holds never counts against it, so it succeeds if it is alone. */
   private Runnable reserveRemainder(RequestContext context, long byteCount) {
-    BufferBudget.Lease lease = context.answerLease();
-    return quota.reserveAmount(
-        context.account(), byteCount, lease == null ? 0 : lease.getAnswerBytes());
+    return buffers.reserveAnswerRemainder(context.account(), byteCount, context.answerLease());
   }
 }

@@ -16,6 +16,7 @@ import com.nightjar.skyway.server.configuration.SalvageGuard;
 import com.nightjar.skyway.server.feed.FeedService;
 import com.nightjar.skyway.server.filing.PlanService;
 import com.nightjar.skyway.server.filing.SubmissionMetrics;
+import com.nightjar.skyway.server.flight.AmendService;
 import com.nightjar.skyway.server.flight.FlightService;
 import com.nightjar.skyway.server.limits.BufferBudget;
 import com.nightjar.skyway.server.limits.OpenRequests;
@@ -56,6 +57,7 @@ public record ApiServices(
     ListingService listings,
     FeedService feed,
     FlightService flights,
+    AmendService amendments,
     ClosureService closures,
     QuarantineService quarantine,
     NodeRecoveryService recovery,
@@ -100,7 +102,7 @@ public record ApiServices(
     WorkerPool securityWorkers = new WorkerPool("skyway-api-security");
     WorkerPool analysisWorkers = new WorkerPool("skyway-api-analysis");
     AnalysisRunner analyses = new AnalysisRunner(scheduler, analysisWorkers);
-    ResponseBudget responseBudget = new ResponseBudget();
+    BufferBudget bufferBudget = new BufferBudget();
     AdmissionGate admission = new AdmissionGate(registry);
     var _ =
         schedulerThread.scheduleWithFixedDelay(
@@ -117,6 +119,7 @@ public record ApiServices(
     ListingService listings = new ListingService(airspace, calls);
     SubmissionMetrics submissions = new SubmissionMetrics(registry);
     ReadService reads = new ReadService(salvage, airspace, config, calls, configurations, analyses);
+    FlightService flights = new FlightService(salvage, airspace, calls, scheduler, plans, workers);
     return new ApiServices(
         config,
         replica,
@@ -138,13 +141,14 @@ public record ApiServices(
         configurations,
         listings,
         new FeedService(airspace, calls, scheduler, workers, config::lineage),
-        new FlightService(salvage, airspace, calls, scheduler, plans, workers),
+        flights,
+        new AmendService(airspace, replica, plans, flights, workers),
         new ClosureService(airspace, calls, plans, reads, workers),
         new QuarantineService(airspace, calls, listings, plans),
         new NodeRecoveryService(replica, config.layouts()),
         new StatusService(config, replica, plans, submissions, workers),
-        new BufferBudget(responseBudget),
-        responseBudget,
+        bufferBudget,
+        new ResponseBudget(bufferBudget),
         scheduler,
         schedulerThread,
         workers,

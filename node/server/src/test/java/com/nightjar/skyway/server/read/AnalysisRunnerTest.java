@@ -22,7 +22,7 @@ final class AnalysisRunnerTest {
     try {
       AnalysisRunner runner =
           new AnalysisRunner(new ReadScheduler(thread, System::nanoTime, () -> 0), thread);
-      BufferBudget.Lease lease = new BufferBudget(new ResponseBudget()).createLease();
+      BufferBudget.Lease lease = new BufferBudget().createLease();
       CompletableFuture<String> input = new CompletableFuture<>();
       var first =
           runner.runAnalysis(

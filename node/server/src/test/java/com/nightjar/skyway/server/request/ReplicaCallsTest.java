@@ -27,7 +27,6 @@ import com.nightjar.skyway.server.http.TestServer;
 import com.nightjar.skyway.server.limits.BufferBudget;
 import com.nightjar.skyway.server.read.ListingService;
 import com.nightjar.skyway.server.read.PageRequest;
-import com.nightjar.skyway.server.read.ResponseBudget;
 import com.nightjar.skyway.server.security.Caller;
 import java.lang.reflect.Proxy;
 import java.util.List;
@@ -125,7 +124,7 @@ final class ReplicaCallsTest {
         new DecidedPlan(
             new EncodedPlan(PLAN.id(), new byte[1 << 20]), 1, Verdict.ADMITTED, Evidence.EMPTY);
     ReplicaCalls calls = createCalls(_ -> new ReadResult<>(9, new PlanState(target, null)));
-    BufferBudget budget = new BufferBudget(new ResponseBudget());
+    BufferBudget budget = new BufferBudget();
 
     assertThatThrownBy(
             () -> {

@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.Map;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Sends single HTTP requests with the cluster's CA and the caller's token. */
@@ -40,12 +41,12 @@ final class HttpTransport implements AutoCloseable {
 
   /** {@code maxWait} includes all that {@code handler} waits for. */
   <T> HttpResponse<T> sendRequest(
-      URI endpoint, ApiRequest request, HttpResponse.BodyHandler<T> handler, Duration maxWait)
+      URI endpoint, ApiRequest request, HttpResponse.BodyHandler<T> handler, Duration maxWait, NodeConnection.Alternatives alternatives)
       throws IOException, InterruptedException {
     HttpRequest httpRequest = createRequest(endpoint, request);
     NodeConnection connection = getConnection(endpoint);
     try {
-      return connection.sendRequest(httpRequest, handler, config.attemptTimeout(), maxWait);
+      return connection.sendRequest(httpRequest, handler, config.attemptTimeout(), maxWait, alternatives);
     } catch (IOException error) {
       if (!(error instanceof HttpTimeoutException)
           || !connection.hasAnsweredSince(
@@ -54,6 +55,19 @@ final class HttpTransport implements AutoCloseable {
       }
       throw error;
     }
+  }
+
+  /** Yields whether the node reports itself healthy. The future never fails. */
+  CompletableFuture<Boolean> probeHealth(URI endpoint) {
+    // Creating a connection takes milliseconds, and the caller holds a lock.
+    return CompletableFuture.supplyAsync(() -> getConnection(endpoint), Thread::startVirtualThread)
+        .thenCompose(connection ->
+            connection.probeHealth().whenComplete((response, _) -> {
+              if (response == null) {
+                discardConnection(endpoint, connection);
+              }
+            }))
+        .handle((response, _) -> NodeConnection.isHealthy(response));
   }
 
   @Override

@@ -34,7 +34,7 @@ final class NodeCaller {
               endpoint,
               new ApiRequest(path, body, "", false),
               HttpResponse.BodyHandlers.ofByteArray(),
-              config.attemptTimeout());
+              config.attemptTimeout(), NodeConnection.Alternatives.NONE);
       if (response.statusCode() / 100 != 2) {
         throw RequestSender.parseError(
             response.statusCode(), response.body(), /* isWrite= */ false);

@@ -7,12 +7,10 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,15 +18,35 @@ import org.jspecify.annotations.Nullable;
  * when its peer is gone, so {@link HttpTransport} replaces a whole instance after a silence.
  */
 final class NodeConnection {
-  /** An overloaded node delays a refusal by up to 8 s. Sending elsewhere meanwhile adds load. */
+  /** A healthy node queues a burst for up to 8 s. Sending elsewhere meanwhile adds load. */
   private static final Duration MAX_HEALTHY_WAIT = Duration.ofSeconds(10);
 
   /** The JDK closes a connection after 30 s without a request. */
   private static final long MAX_IDLE_NANOS = Duration.ofSeconds(25).toNanos();
 
+  /** While a request waits longer than this, the node's health is probed at this interval. */
+  private static final long PROBE_INTERVAL_NANOS = Duration.ofMillis(300).toNanos();
+
+  /** A node whose probe takes this long may have failed, so the alternatives are probed. */
+  private static final long SLOW_PROBE_NANOS = Duration.ofMillis(200).toNanos();
+
+  private static final long SILENCE_NANOS = Duration.ofMillis(500).toNanos();
+  private static final long POLL_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
+
+  /** The other nodes to which a request can go. */
+  interface Alternatives {
+    Alternatives NONE = _ -> false;
+
+    /** Probes them, and returns whether one has answered since that {@link System#nanoTime}. */
+    boolean probeForAnswer(long sinceNanos);
+  }
+
+  private record Probe(long startNanos, CompletableFuture<HttpResponse<Void>> response) {}
+
   private final URI endpoint;
   private final HttpClient httpClient;
-  private @Nullable CompletableFuture<HttpResponse<Void>> probe;
+  private @Nullable Probe probe;
+  private volatile boolean hasFailedProbe;
   private volatile long lastAnswerNanos = System.nanoTime() - 2 * MAX_IDLE_NANOS;
 
   NodeConnection(URI endpoint, HttpClient httpClient) {
@@ -37,39 +55,45 @@ final class NodeConnection {
   }
 
   /**
-   * Waits {@code attemptTimeout} for a node that is silent or unhealthy, and longer for one that is
-   * only slow, but never more than {@code maxWait}.
+   * Gives up a silent or unhealthy node as soon as one of {@code alternatives} answers, which shows
+   * that the fault is not the client's. Otherwise it waits {@code attemptTimeout} for such a node,
+   * and longer for one that is only slow, but never more than {@code maxWait}.
    */
   <T> HttpResponse<T> sendRequest(
       HttpRequest request,
       HttpResponse.BodyHandler<T> handler,
       Duration attemptTimeout,
-      Duration maxWait)
+      Duration maxWait,
+      Alternatives alternatives)
       throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     long timeoutNanos = Math.min(attemptTimeout.toNanos(), maxWait.toNanos());
     if (httpClient.version() == HttpClient.Version.HTTP_2
         && !hasAnsweredSince(startNanos - MAX_IDLE_NANOS)) {
-      openConnection(startNanos + timeoutNanos);
+      // Concurrent first requests would each open a connection, so they wait for one probe.
+      try {
+        awaitResponse(probeHealth(), startNanos, timeoutNanos, timeoutNanos, alternatives);
+      } catch (IOException error) {
+        throw new UnsentRequestException(error);
+      }
     }
+    long healthyTimeoutNanos = Math.clamp(MAX_HEALTHY_WAIT.toNanos(), timeoutNanos, maxWait.toNanos());
     CompletableFuture<HttpResponse<T>> future = httpClient.sendAsync(request, handler);
     try {
-      HttpResponse<T> response = awaitResponse(future, startNanos + timeoutNanos * 4 / 5);
-      if (response == null) {
-        long waitNanos =
-            isHealthy(future, startNanos + timeoutNanos)
-                ? Math.clamp(MAX_HEALTHY_WAIT.toNanos(), timeoutNanos, maxWait.toNanos())
-                : timeoutNanos;
-        response = awaitResponse(future, startNanos + waitNanos);
-        if (response == null) {
-          throw new HttpTimeoutException(
-              "no answer within " + TimeUnit.NANOSECONDS.toMillis(waitNanos) + " ms");
-        }
-      }
-      return response;
+      return awaitResponse(future, startNanos, timeoutNanos, healthyTimeoutNanos, alternatives);
     } finally {
       future.cancel(true);
     }
+  }
+
+  /** Yields the answer of {@code /v1/health}. Concurrent callers share one request. */
+  CompletableFuture<HttpResponse<Void>> probeHealth() {
+    return refreshProbe().response();
+  }
+
+  /** A gateway may not forward the probe, so only a server error counts. */
+  static boolean isHealthy(@Nullable HttpResponse<?> probeResponse) {
+    return probeResponse != null && probeResponse.statusCode() < 500;
   }
 
   boolean hasAnsweredSince(long nanos) {
@@ -85,73 +109,68 @@ final class NodeConnection {
     httpClient.shutdownNow();
   }
 
-  /** Concurrent first requests would each open a connection, so they wait for one probe. */
-  private void openConnection(long deadlineNanos) throws IOException, InterruptedException {
-    HttpResponse<Void> response;
-    try {
-      response = awaitResponse(startProbe(), deadlineNanos);
-    } catch (IOException error) {
-      throw new UnsentRequestException(error);
-    }
-    if (response == null) {
-      throw new UnsentRequestException(new HttpTimeoutException("no answer to a new connection"));
-    }
-  }
-
-  /**
-   * Returns whether the node reports itself healthy before the deadline and before {@code request}
-   * ends.
-   */
-  private boolean isHealthy(CompletableFuture<?> request, long deadlineNanos)
+  private <T> T awaitResponse(
+      CompletableFuture<T> future,
+      long startNanos,
+      long timeoutNanos,
+      long healthyTimeoutNanos,
+      Alternatives alternatives)
       throws IOException, InterruptedException {
-    CompletableFuture<Boolean> health =
-        startProbe()
-            .handle((response, _) -> {
-              if (response != null) {
-                lastAnswerNanos = System.nanoTime();
-              }
-              return response != null && response.statusCode() == 200;
-            });
-    return Objects.requireNonNullElse(
-        awaitValue(
-            health.applyToEither(request.handle((_, _) -> false), Function.identity()),
-            deadlineNanos),
-        false);
+    long waitNanos = Math.min(PROBE_INTERVAL_NANOS, timeoutNanos / 2);
+    while (true) {
+      try {
+        T response = future.get(waitNanos, TimeUnit.NANOSECONDS);
+        lastAnswerNanos = System.nanoTime();
+        return response;
+      } catch (ExecutionException error) {
+        throw error.getCause() instanceof IOException cause ? cause : new IOException(error.getCause());
+      } catch (TimeoutException _) {
+        long silenceNanos = measureSilenceNanos();
+        long nowNanos = System.nanoTime();
+        boolean hasFailed = hasFailedProbe || silenceNanos >= SILENCE_NANOS;
+        boolean hasAlternative =
+            (hasFailed || silenceNanos >= SLOW_PROBE_NANOS) && alternatives.probeForAnswer(startNanos);
+        long elapsedNanos = nowNanos - startNanos;
+        long limitNanos = hasFailed || !hasAnsweredSince(startNanos) ? timeoutNanos : healthyTimeoutNanos;
+        if (hasFailed && hasAlternative) {
+          throw new NodeFailureException(hasFailedProbe ? "the node is unhealthy" : "the node is silent");
+        }
+        if (elapsedNanos >= limitNanos) {
+          throw new HttpTimeoutException(
+              "no answer within " + TimeUnit.NANOSECONDS.toMillis(limitNanos) + " ms");
+        }
+        waitNanos = Math.min(POLL_INTERVAL_NANOS, limitNanos - elapsedNanos);
+      }
+    }
   }
 
-  private synchronized CompletableFuture<HttpResponse<Void>> startProbe() {
-    if (probe == null || probe.isDone()) {
+  /** Returns for how long the node has answered neither a probe nor any other request. */
+  private long measureSilenceNanos() {
+    Probe current = refreshProbe();
+    long nowNanos = System.nanoTime();
+    return current.response().isDone()
+        ? 0
+        : Math.min(nowNanos - current.startNanos(), nowNanos - lastAnswerNanos);
+  }
+
+  private synchronized Probe refreshProbe() {
+    long nowNanos = System.nanoTime();
+    if (probe == null
+        || (probe.response().isDone() && nowNanos - probe.startNanos() >= PROBE_INTERVAL_NANOS)) {
+      HttpRequest request =
+          HttpRequest.newBuilder(endpoint.resolve("/v1/health")).timeout(MAX_HEALTHY_WAIT).build();
       probe =
-          httpClient.sendAsync(
-              HttpRequest.newBuilder(endpoint.resolve("/v1/health"))
-                  .timeout(MAX_HEALTHY_WAIT)
-                  .build(),
-              HttpResponse.BodyHandlers.discarding());
+          new Probe(
+              nowNanos,
+              httpClient
+                  .sendAsync(request, HttpResponse.BodyHandlers.discarding())
+                  .whenComplete((response, _) -> {
+                    hasFailedProbe = !isHealthy(response);
+                    if (response != null) {
+                      lastAnswerNanos = System.nanoTime();
+                    }
+                  }));
     }
     return probe;
-  }
-
-  private <T> @Nullable HttpResponse<T> awaitResponse(
-      CompletableFuture<HttpResponse<T>> future, long deadlineNanos)
-      throws IOException, InterruptedException {
-    HttpResponse<T> response = awaitValue(future, deadlineNanos);
-    if (response != null) {
-      lastAnswerNanos = System.nanoTime();
-    }
-    return response;
-  }
-
-  /** Returns null at the deadline. */
-  private static <T> @Nullable T awaitValue(CompletableFuture<T> future, long deadlineNanos)
-      throws IOException, InterruptedException {
-    try {
-      return future.get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
-    } catch (TimeoutException _) {
-      return null;
-    } catch (ExecutionException error) {
-      throw error.getCause() instanceof IOException cause
-          ? cause
-          : new IOException(error.getCause());
-    }
   }
 }

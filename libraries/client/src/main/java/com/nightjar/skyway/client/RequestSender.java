@@ -26,6 +26,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLHandshakeException;
+import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,8 +35,12 @@ import org.jspecify.annotations.Nullable;
  * <p>Resending is always safe: a plan's id derives from its content, so every attempt is one plan.
  */
 final class RequestSender {
-  /** For this long after a failure, an address is tried after all others. */
-  private static final long SUSPICION_NANOS = Duration.ofSeconds(10).toNanos();
+  // For at least this long after a failure or a 503, an address is tried after all others.
+  private static final Duration FAILURE_SUSPICION = Duration.ofSeconds(10);
+  private static final Duration REFUSAL_SUSPICION = Duration.ofSeconds(2);
+
+  /** A large transfer on a slow link delays the probes too, so later attempts get their timeout. */
+  private static final int MAX_ABANDONED_COUNT = 2;
 
   private static final int MIN_RETRY_BURST = 32;
   private static final Duration ROUND_DELAY = Duration.ofMillis(250);
@@ -46,7 +51,7 @@ final class RequestSender {
   private final ClientConfig config;
   private final HttpTransport transport;
   private final RetryBudget retryBudget;
-  private final Map<URI, Long> failureNanosByEndpoint = new ConcurrentHashMap<>();
+  private final EndpointSelector selector;
   private volatile boolean hasReachedCluster;
 
   private volatile Consumer<String> lostTokenHandler = _ -> {};
@@ -54,6 +59,7 @@ final class RequestSender {
   RequestSender(ClientConfig config, HttpTransport transport) {
     this.config = config;
     this.transport = transport;
+    selector = new EndpointSelector(transport::probeHealth, System::nanoTime);
     // Every request in flight can leave a failed node at once.
     retryBudget =
         new RetryBudget(Math.max(MIN_RETRY_BURST, config.maxInFlightCount()), System::nanoTime);
@@ -92,7 +98,7 @@ final class RequestSender {
   }
 
   void reportFailure(URI endpoint) {
-    failureNanosByEndpoint.put(endpoint, System.nanoTime());
+    selector.recordFailure(endpoint, FAILURE_SUSPICION);
   }
 
   static URI getEndpoint(HttpResponse<?> response) {
@@ -151,7 +157,7 @@ final class RequestSender {
           case ConnectException _ -> "cannot connect";
           case SSLException _ ->
               "TLS failed, check the scheme and the CA certificate (" + error.getMessage() + ")";
-          case HttpTimeoutException _ -> error.getMessage();
+          case HttpTimeoutException _, NodeFailureException _ -> error.getMessage();
           default ->
               Objects.requireNonNullElse(error.getMessage(), error.toString())
                   + (endpoint.getScheme().equals("http")
@@ -164,20 +170,6 @@ final class RequestSender {
     return statusCode / 100 == 2;
   }
 
-  private List<URI> sortEndpoints(List<URI> endpoints) {
-    long nowNanos = System.nanoTime();
-    failureNanosByEndpoint
-        .values()
-        .removeIf(failureNanos -> nowNanos - failureNanos > SUSPICION_NANOS);
-    // The oldest failure is first among the suspected addresses, so a feed tries each in turn.
-    Map<URI, Long> failureNanos = Map.copyOf(failureNanosByEndpoint);
-    return endpoints.stream()
-        .sorted(
-            Comparator.comparingLong(endpoint ->
-                failureNanos.getOrDefault(endpoint, nowNanos - 2 * SUSPICION_NANOS) - nowNanos))
-        .toList();
-  }
-
   /** The attempts of one request. */
   private final class Exchange<T> {
     private final ApiRequest request;
@@ -188,6 +180,7 @@ final class RequestSender {
         new RequestException(ErrorCode.UNAVAILABLE, "the timeout ended before the first attempt");
     private Duration retryDelay = ROUND_DELAY;
     private boolean isPossiblySaved;
+    private int abandonedCount;
 
     /** Whether the last attempt reached a node, so that the next one is a retry. */
     private boolean hasReachedNode;
@@ -207,12 +200,18 @@ final class RequestSender {
       try {
         while (true) {
           retryDelay = ROUND_DELAY;
-          for (URI endpoint : sortEndpoints(endpoints)) {
+          List<URI> untried = new ArrayList<>(endpoints);
+          while (!untried.isEmpty()) {
             awaitRetryBudget();
             requireRemainingTime(Duration.ZERO);
-            HttpResponse<T> response = sendAttempt(endpoint);
-            if (response != null) {
-              return response;
+            URI endpoint = selector.startAttempt(endpoints.getFirst(), untried);
+            untried.remove(endpoint);
+            try {
+              if (sendAttempt(endpoint, untried) instanceof HttpResponse<T> response) {
+                return response;
+              }
+            } finally {
+              selector.finishAttempt(endpoint);
             }
             if (lastFailure.getCode() == ErrorCode.OVERLOADED) {
               // Every replica applies every plan, so another region would not reduce the load.
@@ -249,13 +248,16 @@ final class RequestSender {
     }
 
     /** Returns null after a failure that another attempt may not have. */
-    private @Nullable HttpResponse<T> sendAttempt(URI endpoint) throws InterruptedException {
+    private @Nullable HttpResponse<T> sendAttempt(URI endpoint, List<URI> alternatives) throws InterruptedException {
+      long startNanos = System.nanoTime();
       HttpResponse<T> response;
       try {
         response =
             transport.sendRequest(
-                endpoint, request, handler, Duration.ofNanos(deadlineNanos - System.nanoTime()));
+                endpoint, request, handler, Duration.ofNanos(deadlineNanos - startNanos),
+ sinceNanos -> abandonedCount < MAX_ABANDONED_COUNT && selector.probeForAnswer(alternatives, sinceNanos));
       } catch (IOException error) {
+        abandonedCount += error instanceof NodeFailureException ? 1 : 0;
         boolean isUnsent =
             error instanceof UnsentRequestException
                 || error instanceof ConnectException
@@ -271,7 +273,7 @@ final class RequestSender {
       hasReachedCluster |= response.statusCode() / 100 != 4 || response.statusCode() == 429;
       hasReachedNode = true;
       if (isSuccess(response.statusCode())) {
-        failureNanosByEndpoint.remove(endpoint);
+        selector.recordAnswer(endpoint, System.nanoTime() - startNanos);
         retryBudget.recordAnswer();
         return response;
       }
@@ -280,7 +282,8 @@ final class RequestSender {
               response.statusCode(), errorBodyReader.apply(response.body()), request.isWrite());
       switch (failure.getCode()) {
         case OVERLOADED -> {}
-        case UNAVAILABLE, OUTCOME_UNKNOWN -> reportFailure(endpoint);
+        case UNAVAILABLE -> selector.recordFailure(endpoint, REFUSAL_SUSPICION);
+        case OUTCOME_UNKNOWN -> reportFailure(endpoint);
         case HISTORY_LOST -> {
           // After an unknown outcome the caller gets that instead, so its next call reports the
           // loss.

@@ -22,6 +22,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 
 /**
@@ -42,6 +45,7 @@ final class MockCluster implements AutoCloseable {
   final List<Request> requests = new CopyOnWriteArrayList<>();
   final ShardMap shardMap = ShardMap.createHashed(2, new Airspace(AirspaceConfig.DEFAULT));
   volatile Responder responder;
+  final Set<String> silentNodes = ConcurrentHashMap.newKeySet();
   volatile int healthStatus = 503;
   volatile AirspaceConfig airspace = AirspaceConfig.DEFAULT;
 
@@ -120,6 +124,9 @@ final class MockCluster implements AutoCloseable {
               exchange.getRequestHeaders().getFirst("Skyway-Session"),
               exchange.getRequestHeaders().getFirst("Authorization"),
               new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8));
+      if (silentNodes.contains(node)) {
+        new CountDownLatch(1).await();
+      }
       switch (request.target()) {
         case "/v1/cluster" ->
             writeJson(

@@ -419,6 +419,27 @@ class SkywayClientTest {
   }
 
   @Test
+  void leavesSilentNodeBeforeItsTimeoutAndSkipsSilentNeighbor() {
+    cluster.healthStatus = 200;
+    Duration timeout = Duration.ofSeconds(5);
+    try (SkywayClient client = SkywayClient.connect(cluster.createConfig().withTimeouts(timeout, timeout))) {
+      cluster.silentNodes.addAll(List.of("home-0", "home-1", "near-1"));
+
+      assertThat(client.submitPlan(plan).status()).isEqualTo(PlanStatus.ADMITTED);
+    }
+    assertThat(listNodes()).containsExactly("far-1");
+  }
+
+  @Test
+  void reportsUnknownOutcomeAfterLeavingSilentNode() {
+    cluster.healthStatus = 200;
+    cluster.silentNodes.add("home-1");
+    cluster.responder = (_, exchange) -> writeError(exchange, ErrorCode.FORBIDDEN);
+
+    assertFailure(ErrorCode.OUTCOME_UNKNOWN);
+  }
+
+  @Test
   void waitsPastAttemptTimeoutForHealthyNode() {
     cluster.healthStatus = 200;
     cluster.responder =

@@ -54,8 +54,8 @@ It also requires that a withdrawal with status 200 took effect, and that one wit
 
 | killed | flights cleared | withdrawn | both | withdrawals with 504 or no answer; of them saved |
 |---|---|---|---|---|
-| one region | 98 | 137 | 0 | 43; 0 |
-| a majority of shard 1 | 96 | 63 | 0 | 52; 2 |
-| all of shard 1 | 76 | 59 | 0 | 71; 0 |
+| one region | 285 | 425 | 0 | 129; 0 |
+| a majority of shard 1 | 263 | 204 | 0 | 155; 11 |
+| all of shard 1 | 224 | 175 | 0 | 216; 5 |
 
-Most of the unanswered withdrawals went to a node that was down, so few were in doubt.
+Each row sums three runs with different seeds. Most of the unanswered withdrawals went to a node that was down, so few were in doubt.

@@ -2,7 +2,6 @@ package com.nightjar.skyway.server.admission;
 
 import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.PlanSize;
-import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.replica.NodeLoad;
 import com.nightjar.skyway.server.security.Caller;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -15,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +53,9 @@ public final class AdmissionGate implements AutoCloseable {
         .description(
             "How long a new plan waits for congested links; 0 while they are not congested")
         .register(registry);
+    Gauge.builder("skyway.admission.delayed.refusals", () -> readPolicy(AdmissionPolicy::getDelayedRefusalCount))
+        .description("Refusals that wait because their clients retry before Retry-After")
+        .register(registry);
     FunctionCounter.builder(
             "skyway.admission.refusals",
             this,
@@ -81,41 +84,37 @@ public final class AdmissionGate implements AutoCloseable {
   }
 
   /** Returns whether the request may start now. Otherwise it needs {@link #queueRequest}. */
-  public synchronized boolean tryStartRequest(Caller caller, int byteCount, boolean isSubmission) {
-    if (isClosed) {
-      return false;
-    }
-    return isSubmission
-        ? policy.tryStartSubmission(getOperator(caller), byteCount, getNowMicros())
-        : policy.tryStartRequest(getOperator(caller), byteCount, getNowMicros());
+  public synchronized boolean tryStartRequest(Caller caller, RequestContent content) {
+    return !isClosed && policy.tryStartRequest(getOperator(caller), content, getNowMicros());
   }
 
-  /** Calls {@code operation} on {@code executor} in the caller's turn, or fails with a refusal. */
-  public synchronized <T> CompletableFuture<T> queueRequest(
+  /**
+   * Yields the result of either {@code operation}, in the caller's turn, or {@code refuser}. Each
+   * runs on {@code executor}, unless the refusal is immediate.
+   */
+  public <T> CompletableFuture<T> queueRequest(
       Caller caller,
-      int byteCount,
-      boolean isSubmission,
+      RequestContent content,
       Executor executor,
-      Supplier<CompletableFuture<T>> operation) {
-    QueuedCall<T> call =
-        new QueuedCall<>(
-            executor,
-            () -> {
+      Supplier<CompletableFuture<T>> operation,
+      Function<Refusal, CompletableFuture<T>> refuser) {
+    QueuedCall<T> call = new QueuedCall<>(getOperator(caller), content, executor, () -> {
               caller.accessCheck().run();
               return operation.get();
-            });
-    if (isSubmission) {
-      policy.queueSubmission(getOperator(caller), byteCount, call, getNowMicros());
-    } else {
-      policy.queueRequest(getOperator(caller), byteCount, call, getNowMicros());
-    }
+            }, refuser);
+    Refusal refusal = offerRequest(call);
+    return refusal == null ? call.result : refuser.apply(refusal);
+  }
+
+  private synchronized @Nullable Refusal offerRequest(QueuedRequest request) {
     if (isClosed) {
-      policy.refuseAllRequests();
-    } else if (!isPolling) {
+      return Refusal.SHUTTING_DOWN;
+    }
+    if (!isPolling) {
       isPolling = true;
       LockSupport.unpark(controlThread);
     }
-    return call.result;
+    return policy.queueRequest(request, getNowMicros());
   }
 
   /** Adds to the cost of a request that has started, which delays the caller's later ones. */
@@ -132,7 +131,7 @@ public final class AdmissionGate implements AutoCloseable {
           cellCount <= PlanSize.MAX_SMALL_PLAN_SIZE
               ? cellCount
               : 2 * cellCount / PlanSize.TILE_CELL_COUNT;
-      policy.chargeLinkBytes(getOperator(caller), byteCount, caller.isAuthority());
+      policy.chargeLinks(getOperator(caller), byteCount);
     }
   }
 
@@ -149,7 +148,7 @@ public final class AdmissionGate implements AutoCloseable {
   }
 
   private void runControl(Supplier<NodeLoad> loadProbe) {
-    long measurementMicros = getNowMicros() + RateController.INTERVAL_MICROS;
+    long measurementMicros = getNowMicros() + Usage.INTERVAL_MICROS;
     while (true) {
 
       NodeLoad load = getNowMicros() >= measurementMicros ? loadProbe.get() : null;
@@ -162,7 +161,7 @@ public final class AdmissionGate implements AutoCloseable {
         if (load != null) {
           linkBacklogMicros = load.linkBacklogMicros();
           policy.recordLoad(load, nowMicros);
-          measurementMicros = nowMicros + RateController.INTERVAL_MICROS;
+          measurementMicros = nowMicros + Usage.INTERVAL_MICROS;
         }
         isPolling = policy.pollRequests(nowMicros);
         sleepMicros = isPolling ? POLL_INTERVAL_MICROS : measurementMicros - nowMicros;
@@ -184,18 +183,21 @@ public final class AdmissionGate implements AutoCloseable {
   }
 
   /** Completes on its executor, so that no dependent step runs under the gate's lock. */
-  private static final class QueuedCall<T> implements AdmissionPolicy.QueuedRequest {
+  private static final class QueuedCall<T> extends QueuedRequest {
     private final CompletableFuture<T> result = new CompletableFuture<>();
     private final Executor executor;
+    private final Function<Refusal, CompletableFuture<T>> refuser;
     private Supplier<CompletableFuture<T>> operation;
 
-    QueuedCall(Executor executor, Supplier<CompletableFuture<T>> operation) {
+    QueuedCall(String operator, RequestContent content, Executor executor, Supplier<CompletableFuture<T>> operation, Function<Refusal, CompletableFuture<T>> refuser) {
+      super(operator, content);
+      this.refuser = refuser;
       this.executor = executor;
       this.operation = operation;
     }
 
     @Override
-    public void startRequest() {
+    void startRequest() {
       try {
         executor.execute(this::runOperation);
       } catch (RuntimeException rejection) {
@@ -204,12 +206,12 @@ public final class AdmissionGate implements AutoCloseable {
     }
 
     @Override
-    public void rejectRequest(RequestException error) {
-      operation = () -> CompletableFuture.failedFuture(error);
+    void rejectRequest(Refusal refusal) {
+      operation = () -> refuser.apply(refusal);
     }
 
     @Override
-    public void sendRefusal() {
+    void sendRefusal() {
       startRequest();
     }
 

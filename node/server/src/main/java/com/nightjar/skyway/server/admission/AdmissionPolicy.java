@@ -1,103 +1,82 @@
 package com.nightjar.skyway.server.admission;
 
-import com.nightjar.skyway.model.ErrorCode;
-import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.replica.NodeLoad;
-import com.nightjar.skyway.server.admission.SubmissionThrottle.Submission;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** Starts, queues and refuses one node's requests. It is deterministic, and not thread-safe. */
+/**
+ * Starts, queues and refuses one node's requests. Three controllers measure the {@link Rates}, and
+ * one {@link FairQueue} shares them. Requests wait there for seconds while a backlog can drain, and
+ * for milliseconds in an overload. It is deterministic, and not thread-safe.
+ */
 final class AdmissionPolicy {
   /** The longest wait of a request while the node is not overloaded. */
-  static final long QUEUE_TIMEOUT_MICROS = 8_000_000;
+  private static final long QUEUE_TIMEOUT_MICROS = 8_000_000;
+
+  private static final long OVERLOAD_TIMEOUT_MICROS = 20_000;
+  private static final long URGENT_OVERLOAD_TIMEOUT_MICROS = 1_000_000;
+
+  /** At a low rate, the timeout in an overload lets this much cost start. */
+  private static final double MIN_QUEUED_COST = 20;
 
   /**
-   * Most of a node's work comes from its peers, so limiting itself hardly shortens its own delay.
+   * Most of a node's work comes from its peers, so limiting itself hardly shortens its own delay,
+   * unless its own requests have increased.
    */
   private static final long OWN_DELAY_ALLOWANCE_MICROS = 600_000;
 
-  /** Below every target of the controller. */
-  private static final long GROUP_CONGESTION_MICROS = 25_000;
+  /** The shortest delay that peers report. */
+  private static final long GROUP_CONGESTION_MICROS = 20_000;
 
   /** The group counts as congested for this long after its last delay. */
   private static final long GROUP_CONGESTION_TIMEOUT_MICROS = 3_000_000;
 
-  private static final long SPARE_CAPACITY_DELAY_MICROS = 5_000;
+  /** The retries of an overload are expected for this long after it. */
+  private static final long RETRY_PERIOD_MICROS = 5_000_000;
 
-  private static final RequestException SHARE_EXCEEDED =
-      new RequestException(
-          ErrorCode.OVERLOADED,
-          "this operator's requests exceed its fair share of the node's capacity; nothing is saved");
-  private static final RequestException NODE_BEHIND =
-      new RequestException(
-          ErrorCode.UNAVAILABLE,
-          "this node is overloaded and most regions are not; nothing is saved, so use another region");
-  private static final RequestException SHUTTING_DOWN =
-      new RequestException(ErrorCode.UNAVAILABLE, "the node is shutting down");
-
-  /**
-   * A request that could not start at once. It is either started, or rejected and then answered.
-   */
-  interface QueuedRequest {
-    void startRequest();
-
-    /** Releases the request's content. */
-    void rejectRequest(RequestException error);
-
-    void sendRefusal();
-  }
-
-  private final RateController controller = new RateController();
-  private final FairQueue<QueuedRequest> queue;
-  private final SubmissionThrottle throttle;
-  private final RefusalPacer<QueuedRequest> pacer;
+  private final NodeRateController nodeController = new NodeRateController();
+  private final OperatorRateController operatorController = new OperatorRateController();
+  private final LinkRateController linkController = new LinkRateController();
+  private final SurgeDetector surgeDetector = new SurgeDetector();
+  private final RetryDetector retryDetector = new RetryDetector();
+  private final FairQueue queue;
+  private final RefusalPacer pacer;
   private long intervalStartMicros;
   private long groupCongestionEndMicros;
+  private long retryPeriodEndMicros;
   private long refusalCount;
+  private long intervalStartRefusalCount;
 
-  /** Creates a policy whose queued requests take up to {@code maxQueuedBytes}. */
-  AdmissionPolicy(long maxQueuedBytes) {
-    queue = new FairQueue<>(controller.getRates(), maxQueuedBytes);
-    throttle = new SubmissionThrottle(maxQueuedBytes / 2);
-    pacer = new RefusalPacer<>(maxQueuedBytes / 2);
+  /** Creates a policy whose queued requests, and delayed refusals, each take up to {@code maxBytes}. */
+  AdmissionPolicy(long maxBytes) {
+    queue = new FairQueue(getRates(), maxBytes);
+    pacer = new RefusalPacer(maxBytes);
   }
 
-  /** Returns whether a request may start at once. Otherwise it must be queued. */
-  boolean tryStartRequest(String operator, int byteCount, long nowMicros) {
-    return queue.tryStartRequest(
-        operator, RequestCost.estimateRequest(byteCount), byteCount, nowMicros);
-  }
-
-  void queueRequest(String operator, int byteCount, QueuedRequest request, long nowMicros) {
-    if (!queue.offerRequest(
-        operator, request, RequestCost.estimateRequest(byteCount), byteCount, nowMicros)) {
-      delayRefusal(request, nowMicros);
+  /** Returns whether a request may start at once. Otherwise it needs {@link #queueRequest}. */
+  boolean tryStartRequest(String operator, RequestContent content, long nowMicros) {
+    if (nowMicros >= retryPeriodEndMicros) {
+      retryDetector.recordUsualRequest(RetryDetector.computeSource(operator, content));
     }
+    return queue.tryStartRequest(operator, content.getByteCount(), content.isSubmission(), nowMicros);
   }
 
-  /** Like {@link #tryStartRequest}, for a request that adds a plan to the log. */
-  boolean tryStartSubmission(String operator, int byteCount, long nowMicros) {
-    if (throttle.isActive()) {
-      return false;
-    }
-    throttle.recordBypass(byteCount);
-    return tryStartRequest(operator, byteCount, nowMicros);
-  }
-
-  void queueSubmission(String operator, int byteCount, QueuedRequest request, long nowMicros) {
-    if (!throttle.isActive()) {
-      queueRequest(operator, byteCount, request, nowMicros);
-    } else if (!throttle.offerSubmission(new Submission(operator, byteCount, request), nowMicros)) {
-      delayRefusal(request, nowMicros);
-    }
+  /** Returns the refusal that the caller must send now, or null if the policy keeps the request. */
+  @Nullable Refusal queueRequest(QueuedRequest request, long nowMicros) {
+    request.arrivalMicros = nowMicros;
+    long timeoutMicros = getTimeoutMicros(request);
+    boolean wouldExpire =
+        timeoutMicros < QUEUE_TIMEOUT_MICROS
+            && queue.getFlowWaitMicros(request, nowMicros) > timeoutMicros / 2;
+    return wouldExpire || !queue.offerRequest(request) ? rejectRequest(request, nowMicros) : null;
   }
 
   void chargeOperator(String operator, double cost, boolean isAuthority) {
     queue.chargeOperator(operator, cost, isAuthority);
   }
 
-  void chargeLinkBytes(String operator, long byteCount, boolean isAuthority) {
-    throttle.chargeBytes(operator, byteCount, isAuthority);
+  void chargeLinks(String operator, long byteCount) {
+    queue.chargeLinks(operator, byteCount);
   }
 
   void finishParsing(String operator, int byteCount) {
@@ -106,48 +85,48 @@ final class AdmissionPolicy {
 
   /** Starts and answers the requests that are due, and returns whether any remain. */
   boolean pollRequests(long nowMicros) {
-    throttle.pollSubmissions(nowMicros, submission -> admitSubmission(submission, nowMicros));
-    queue.pollRequests(nowMicros, QueuedRequest::startRequest);
-    pacer.pollRefusals(nowMicros, QueuedRequest::sendRefusal);
-    return getQueuedBytes() > 0 || pacer.getDelayedCount() > 0;
+    queue.startRequests(nowMicros);
+    pacer.pollRefusals(
+        nowMicros,
+        request -> {
+          retryDetector.recordSentRefusal(request, nowMicros);
+          request.sendRefusal();
+        });
+    return queue.getQueuedBytes() > 0 || pacer.getDelayedCount() > 0;
   }
 
-  /** Is called about once in each {@link RateController#INTERVAL_MICROS}. */
+  /** Is called about once in each {@link Usage#INTERVAL_MICROS}. */
   void recordLoad(NodeLoad load, long nowMicros) {
-    boolean isGroupOverloaded = controller.isOverloaded() && nowMicros < groupCongestionEndMicros;
-    long delayMicros =
-        Math.max(
-            load.delayMicros() - (isGroupOverloaded ? 0 : OWN_DELAY_ALLOWANCE_MICROS),
-            load.groupDelayMicros());
-    FairQueue.Usage usage = queue.finishInterval();
-    controller.updateRates(usage, nowMicros - intervalStartMicros, delayMicros, load.utilization());
-    queue.setRates(controller.getRates());
-    if (controller.isDelayBelowTarget()) {
-      queue.cancelNodeDebt(nowMicros);
-    }
-    pacer.updateRate(!usage.isNodeLimited() && delayMicros < SPARE_CAPACITY_DELAY_MICROS);
-    if (load.groupDelayMicros() > GROUP_CONGESTION_MICROS) {
-      groupCongestionEndMicros = nowMicros + GROUP_CONGESTION_TIMEOUT_MICROS;
-    }
-    queue.expireRequests(
-        nowMicros - QUEUE_TIMEOUT_MICROS, (request, _) -> refuseNow(request, SHARE_EXCEEDED));
-    if (controller.isOverloaded()) {
-      queue.expireRequests(
-          nowMicros - FairQueue.TARGET_WAIT_MICROS,
-          nowMicros < groupCongestionEndMicros
-              ? this::delayRefusal
-              : (request, _) -> refuseNow(request, NODE_BEHIND));
-    }
-    throttle.recordBacklog(
-        load.linkBacklogMicros(), nowMicros - intervalStartMicros, nowMicros, this::delayRefusal);
-    queue.removeIdleAccounts(nowMicros);
+    Usage usage = queue.finishInterval();
+    usage.elapsedSeconds = (nowMicros - intervalStartMicros) / 1e6;
+    usage.hasDelayedRefusals = pacer.getDelayedCount() > 0;
     intervalStartMicros = nowMicros;
+    updateRates(usage, load, nowMicros);
+    queue.cancelDebts(
+        nodeController.isDelayBelowTarget(), linkController.isBacklogBelowTarget(), nowMicros);
+    retryDetector.updateBudgets(nodeController.getStartedRate(), nowMicros);
+    queue.expireRequests(
+        request -> nowMicros - request.arrivalMicros > getTimeoutMicros(request),
+        request -> {
+          if (rejectRequest(request, nowMicros) != null) {
+            request.sendRefusal();
+          }
+        });
+    // A few refusals show that the retries just fill the capacity.
+    pacer.updateRate(
+        refusalCount - intervalStartRefusalCount <= usage.startedCost / 10,
+        nodeController.getStartedRate());
+    intervalStartRefusalCount = refusalCount;
   }
 
   /** Answers every request that waits. */
   void refuseAllRequests() {
-    queue.expireRequests(Long.MAX_VALUE, (request, _) -> refuseNow(request, SHUTTING_DOWN));
-    throttle.expireSubmissions(Long.MAX_VALUE, (request, _) -> refuseNow(request, SHUTTING_DOWN));
+    queue.expireRequests(
+        _ -> true,
+        request -> {
+          request.rejectRequest(Refusal.SHUTTING_DOWN);
+          request.sendRefusal();
+        });
     pacer.flushRefusals(QueuedRequest::sendRefusal);
   }
 
@@ -156,34 +135,68 @@ final class AdmissionPolicy {
   }
 
   Rates getRates() {
-    return controller.getRates();
+    return new Rates(nodeController.getRate(), operatorController.getRate(), linkController.getRate());
   }
 
   long getQueuedBytes() {
-    return queue.getQueuedBytes() + throttle.getQueuedBytes();
+    return queue.getQueuedBytes();
   }
 
   long getRefusalCount() {
     return refusalCount;
   }
 
-  private void admitSubmission(Submission submission, long nowMicros) {
-    if (tryStartRequest(submission.operator(), submission.byteCount(), nowMicros)) {
-      submission.request().startRequest();
-    } else {
-      queueRequest(submission.operator(), submission.byteCount(), submission.request(), nowMicros);
+  int getDelayedRefusalCount() {
+    return pacer.getDelayedCount();
+  }
+
+  private void updateRates(Usage usage, NodeLoad load, long nowMicros) {
+    // The operator rate contains the burst of a single operator.
+    surgeDetector.recordArrivals(usage.arrivalCount - usage.maxOperatorArrivalCount, usage.elapsedSeconds);
+    boolean isSurge = surgeDetector.isSurge() || nowMicros < retryPeriodEndMicros;
+    long lastingDelayMicros =
+        Math.max(load.delayMicros() - OWN_DELAY_ALLOWANCE_MICROS, load.groupDelayMicros());
+    nodeController.updateRate(
+        usage,
+        isSurge ? Math.max(load.delayMicros(), lastingDelayMicros) : lastingDelayMicros,
+        load.utilization(),
+        isSurge);
+    operatorController.updateRate(usage, lastingDelayMicros, load.utilization());
+    linkController.updateRate(usage, load.linkBacklogMicros());
+    queue.setRates(getRates());
+    if (load.groupDelayMicros() >= GROUP_CONGESTION_MICROS) {
+      groupCongestionEndMicros = nowMicros + GROUP_CONGESTION_TIMEOUT_MICROS;
+    }
+    if (nodeController.isOverloaded()) {
+      retryPeriodEndMicros = nowMicros + RETRY_PERIOD_MICROS;
     }
   }
 
-  private void delayRefusal(QueuedRequest request, long arrivalMicros) {
-    refusalCount++;
-    request.rejectRequest(SHARE_EXCEEDED);
-    pacer.addRefusal(request, arrivalMicros);
+  private long getTimeoutMicros(QueuedRequest request) {
+    boolean needsOverloadedLinks = request.isSubmission && linkController.isOverloaded();
+    if (!needsOverloadedLinks && !nodeController.isOverloaded()) {
+      return QUEUE_TIMEOUT_MICROS;
+    }
+    double rate =
+        Math.min(nodeController.getRate(), needsOverloadedLinks ? linkController.getRate() : Rates.UNLIMITED);
+    return request.isUrgent
+        ? URGENT_OVERLOAD_TIMEOUT_MICROS
+        : Math.max(OVERLOAD_TIMEOUT_MICROS, (long) (1e6 * MIN_QUEUED_COST / rate));
   }
 
-  private void refuseNow(QueuedRequest request, RequestException error) {
+  /** Returns the refusal to send now, or null if it is delayed. */
+  private @Nullable Refusal rejectRequest(QueuedRequest request, long nowMicros) {
     refusalCount++;
-    request.rejectRequest(error);
-    request.sendRefusal();
+    Refusal refusal =
+        nodeController.isOverloaded() && nowMicros >= groupCongestionEndMicros
+            ? Refusal.NODE_OVERLOADED
+            : Refusal.SHARE_EXCEEDED;
+    request.rejectRequest(refusal);
+    if (refusal == Refusal.SHARE_EXCEEDED && retryDetector.detectEarlyRetry(request)) {
+      pacer.addRefusal(request);
+      return null;
+    }
+    retryDetector.recordSentRefusal(request, nowMicros);
+    return refusal;
   }
 }

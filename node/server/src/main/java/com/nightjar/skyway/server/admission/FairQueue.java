@@ -10,113 +10,98 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.Consumer;
-import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Starts requests within {@link Rates}. Those that must wait start in the order of start-time fair
- * queueing by operator, so only operators above the fair share wait for long.
+ * queueing, so only flows above the fair share wait for long. A <em>flow</em> is one operator's
+ * reads or submissions, either urgent or ordinary.
  */
-final class FairQueue<T> {
-  /** Every caller of an insecure cluster. Only the node's rate applies to it. */
+final class FairQueue {
+  /** Every caller of an insecure cluster. No operator's rate applies to it. */
   static final String ANONYMOUS_OPERATOR = "";
 
-  /** In an overload, a request that has waited this long no longer precedes newer ones. */
-  static final long TARGET_WAIT_MICROS = 50_000;
+  /**
+   * The share of an urgent flow, relative to an ordinary one. With a strict priority, one operator's
+   * flood of clearances could stop all new flights.
+   */
+  private static final double URGENT_WEIGHT = 16;
+
+  /** Behind a node's backlog, a request that has waited this long no longer precedes newer ones. */
+  private static final long MAX_FIFO_WAIT_MICROS = 50_000;
 
   /** The headers and stream state of a request that waits. */
   private static final int REQUEST_OVERHEAD_BYTES = 1_000;
 
   private static final int IDLE_INTERVAL_COUNT = 400;
-  private static final double NODE_BURST_SECONDS = 0.01;
-  private static final double OPERATOR_BURST_SECONDS = 0.05;
-  private static final double QUOTA_BURST_SECONDS = 1;
 
-  /**
-   * The {@linkplain RequestCost#getExcess excess cost} that one operator may start in a second. A
-   * plan is not preempted, so large ones delay others long before the threads are saturated, and
-   * this rate does not grow with idle time. See journal/isolation-benchmark.md.
-   */
-  private static final double EXCESS_RATE = 2_000;
-
-  private static final double EXCESS_BURST_SECONDS = 0.25;
-
-  /** The longest time for which one plan delays later requests on a node without congestion. */
-  private static final double MAX_DEBT_SECONDS = 0.25;
-
-  /**
-   * The cost that started in an interval, whether each rate delayed a request, and whether one
-   * joined a queue.
-   */
-  record Usage(
-      double totalCost,
-      double maxOperatorCost,
-      boolean isNodeLimited,
-      boolean isOperatorLimited,
-      boolean hasQueuedArrival) {}
-
-  private record Entry<T>(T request, double cost, int byteCount, long arrivalMicros) {}
-
-  private final class Account {
-    final Deque<Entry<T>> entries = new ArrayDeque<>(0);
-    final TokenBucket bucket = new TokenBucket(OPERATOR_BURST_SECONDS);
-    final TokenBucket excessBucket = new TokenBucket(EXCESS_BURST_SECONDS);
-    final TokenBucket quotaBucket = new TokenBucket(QUOTA_BURST_SECONDS);
+  private static final class Account {
+    final OperatorLimits limits = new OperatorLimits();
+    final Flow reads = new Flow(this, 1);
+    final Flow submissions = new Flow(this, 1);
+    final Flow urgentReads = new Flow(this, URGENT_WEIGHT);
+    final Flow urgentSubmissions = new Flow(this, URGENT_WEIGHT);
     final boolean isAnonymous;
-    @Nullable Long quotaRate;
-    long queuedBytes;
-    double finishTag;
-
-    /** The key in {@link #backloggedAccounts}, which a later charge must not change. */
-    double startTag;
-
     long intervalIndex;
+    int intervalArrivalCount;
     double intervalCost;
 
-    Account(String operator) {
-      isAnonymous = operator.equals(ANONYMOUS_OPERATOR);
-      quotaRate = quotaRateByOperator.get(operator);
+    Account(boolean isAnonymous) {
+      this.isAnonymous = isAnonymous;
     }
 
-    boolean hasTokens(long nowMicros) {
-      return isAnonymous || bucket.hasTokens(rates.operatorRate(), nowMicros);
-    }
-
-    /** Checks the rates that do not follow the load. */
-    boolean hasFixedRateTokens(long nowMicros) {
-      return isAnonymous
-          || (excessBucket.hasTokens(EXCESS_RATE, nowMicros)
-              && (quotaRate == null || quotaBucket.hasTokens(quotaRate, nowMicros)));
-    }
-
-    void chargeCost(double cost) {
-      bucket.removeTokens(cost);
-      bucket.limitDebt(rates.operatorRate() * MAX_DEBT_SECONDS);
-      if (quotaRate != null) {
-        quotaBucket.removeTokens(cost);
-        // A quota below 4 requests a second still charges a usual plan in full.
-        quotaBucket.limitDebt(Math.max(1, quotaRate * MAX_DEBT_SECONDS));
+    Flow getFlow(boolean isSubmission, boolean isUrgent) {
+      if (isUrgent) {
+        return isSubmission ? urgentSubmissions : urgentReads;
       }
-      finishTag = Math.max(finishTag, virtualTime) + cost;
+      return isSubmission ? submissions : reads;
     }
   }
 
+  private static final class Flow {
+    final Deque<QueuedRequest> requests = new ArrayDeque<>(0);
+    final Account account;
+    final double weight;
+    long queuedBytes;
+    double finishTag;
+
+    /** The key among the waiting flows, which a later charge must not change. */
+    double startTag;
+
+    Flow(Account account, double weight) {
+      this.account = account;
+      this.weight = weight;
+    }
+
+    long getWaitMicros(long nowMicros) {
+      return requests.isEmpty() ? 0 : nowMicros - requests.getFirst().arrivalMicros;
+    }
+  }
+
+  private static final Comparator<Flow> FLOW_ORDER =
+      (first, second) ->
+          first.startTag == second.startTag
+              ? Double.compare(second.weight, first.weight)
+              : Double.compare(first.startTag, second.startTag);
+
   private final Map<String, Account> accountByOperator = new HashMap<>();
-  private final Queue<Account> backloggedAccounts =
-      new PriorityQueue<>(Comparator.comparingDouble(account -> account.startTag));
-  private final TokenBucket nodeBucket = new TokenBucket(NODE_BURST_SECONDS);
+
+  // The flows that have requests. Reads are apart, because congested links must not delay them.
+  private final Queue<Flow> readFlows = new PriorityQueue<>(FLOW_ORDER);
+  private final Queue<Flow> submissionFlows = new PriorityQueue<>(FLOW_ORDER);
+
+  private final TokenBucket nodeBucket = new TokenBucket(Usage.INTERVAL_SECONDS);
+  private final TokenBucket linkBucket = new TokenBucket(Usage.INTERVAL_SECONDS);
   private final long maxQueuedBytes;
   private Rates rates;
   private Map<String, Long> quotaRateByOperator = Map.of();
   private double virtualTime;
   private long queuedBytes;
   private boolean isNodeBacklogged;
+  private boolean isLinkBacklogged;
   private long intervalIndex;
-  private double intervalCost;
-  private double maxOperatorCost;
-  private boolean wasNodeLimited;
-  private boolean wasOperatorLimited;
-  private boolean hasQueuedArrival;
+  private Usage usage = new Usage();
 
   FairQueue(Rates rates, long maxQueuedBytes) {
     this.maxQueuedBytes = maxQueuedBytes;
@@ -128,50 +113,54 @@ final class FairQueue<T> {
   }
 
   void setQuotaRates(Map<String, Long> rateByOperator) {
-    if (!rateByOperator.equals(quotaRateByOperator)) {
-      quotaRateByOperator = rateByOperator;
-      accountByOperator.forEach(
-          (operator, account) -> account.quotaRate = rateByOperator.get(operator));
-    }
-  }
-
-  boolean isEmpty() {
-    return backloggedAccounts.isEmpty();
+    quotaRateByOperator = rateByOperator;
+    accountByOperator.forEach(
+        (operator, account) -> account.limits.setQuotaRate(rateByOperator.get(operator)));
   }
 
   long getQueuedBytes() {
     return queuedBytes;
   }
 
-  /** Charges {@code cost} and returns true, unless the request must wait. */
-  boolean tryStartRequest(String operator, double cost, int bodyBytes, long nowMicros) {
+  /** Counts a request's arrival. Charges it and returns true, unless it must wait. */
+  boolean tryStartRequest(String operator, int byteCount, boolean isSubmission, long nowMicros) {
     Account account = getAccount(operator);
+    usage.arrivalCount++;
+    if (!account.isAnonymous) {
+      usage.maxOperatorArrivalCount =
+          Math.max(usage.maxOperatorArrivalCount, ++account.intervalArrivalCount);
+    }
+    Flow flow = account.getFlow(isSubmission, /* isUrgent= */ false);
     if (isNodeBacklogged
-        || !account.entries.isEmpty()
-        || !account.hasTokens(nowMicros)
-        || !account.hasFixedRateTokens(nowMicros)
-        || !nodeBucket.hasTokens(rates.nodeRate(), nowMicros)) {
+        || !flow.requests.isEmpty()
+        || !hasOperatorTokens(account, nowMicros)
+        || !nodeBucket.hasTokens(rates.nodeRate(), nowMicros)
+        || (isSubmission && (isLinkBacklogged || !linkBucket.hasTokens(rates.linkRate(), nowMicros)))) {
       return false;
     }
-    account.finishTag = virtualTime;
-    chargeAccount(account, cost);
-    account.excessBucket.removeTokens(RequestCost.estimateUnparsedExcess(bodyBytes));
+    flow.finishTag = virtualTime;
+    chargeRequest(flow, byteCount, isSubmission);
     return true;
   }
 
-  /** Returns false if the operator already holds as many bytes as remain free. */
-  boolean offerRequest(String operator, T request, double cost, int bodyBytes, long nowMicros) {
-    hasQueuedArrival = true;
-    int byteCount = bodyBytes + REQUEST_OVERHEAD_BYTES;
-    Account account = getAccount(operator);
-    if (account.queuedBytes + byteCount > maxQueuedBytes - queuedBytes) {
+  /** Returns how long the oldest request in the flow of {@code request} has waited. */
+  long getFlowWaitMicros(QueuedRequest request, long nowMicros) {
+    return getFlow(request).getWaitMicros(nowMicros);
+  }
+
+  /** Returns false if the request's flow already holds as many bytes as remain free. */
+  boolean offerRequest(QueuedRequest request) {
+    usage.hasQueuedArrival = true;
+    Flow flow = getFlow(request);
+    int byteCount = request.byteCount + REQUEST_OVERHEAD_BYTES;
+    if (flow.queuedBytes + byteCount > maxQueuedBytes - queuedBytes) {
       return false;
     }
-    if (account.entries.isEmpty()) {
-      scheduleAccount(account);
+    flow.requests.add(request);
+    if (flow.requests.size() == 1) {
+      scheduleFlow(flow);
     }
-    account.entries.add(new Entry<>(request, cost, byteCount, nowMicros));
-    account.queuedBytes += byteCount;
+    flow.queuedBytes += byteCount;
     queuedBytes += byteCount;
     return true;
   }
@@ -183,130 +172,175 @@ final class FairQueue<T> {
   void chargeOperator(String operator, double cost, boolean isAuthority) {
     Account account = getAccount(operator);
     double excess = RequestCost.getExcess(cost);
+    double operatorCost = isAuthority ? cost - excess : cost;
     chargeNode(account, cost);
-    if (isAuthority) {
-      account.chargeCost(cost - excess);
-    } else {
-      account.chargeCost(cost);
-      account.excessBucket.removeTokens(Math.min(excess, EXCESS_RATE * MAX_DEBT_SECONDS));
-    }
+    account.limits.chargeCost(operatorCost, rates.operatorRate());
+    account.limits.chargeExcess(isAuthority ? 0 : excess);
+    advanceFlow(account.submissions, operatorCost);
+  }
+
+  /** Adds to the size of a submission that has started. */
+  void chargeLinks(String operator, long byteCount) {
+    advanceFlow(getAccount(operator).submissions, chargeLinks(byteCount));
+  }
+
+  /** Returns the cost that counts toward the fair share. */
+  private double chargeLinks(long byteCount) {
+    double cost = RequestCost.estimateLinkCost(byteCount);
+    linkBucket.removeTokens(cost);
+    usage.startedLinkCost += cost;
+    return isLinkBacklogged ? cost : 0;
   }
 
   /**
-   * Cancels the node's debt once it is older than the feedback of the queueing delay. Call it only
-   * while that delay is below its target, which shows that the cost was overestimated.
+   * Cancels a debt once it is older than the feedback of the delay that it would cause. A delay below
+   * its target then shows that the cost was overestimated.
    */
-  void cancelNodeDebt(long nowMicros) {
-    nodeBucket.cancelDebt(nowMicros - (long) (MAX_DEBT_SECONDS * 1e6));
+  void cancelDebts(boolean isNodeBelowTarget, boolean areLinksBelowTarget, long nowMicros) {
+    long cutoffMicros = nowMicros - (long) (OperatorLimits.MAX_DEBT_SECONDS * 1e6);
+    if (isNodeBelowTarget) {
+      nodeBucket.cancelDebt(cutoffMicros);
+    }
+    if (areLinksBelowTarget) {
+      linkBucket.cancelDebt(cutoffMicros);
+    }
   }
 
-  /** Refunds the excess that was assumed when a request with {@code bodyBytes} started. */
-  void finishParsing(String operator, int bodyBytes) {
-    getAccount(operator).excessBucket.removeTokens(-RequestCost.estimateUnparsedExcess(bodyBytes));
+  void finishParsing(String operator, int byteCount) {
+    getAccount(operator).limits.finishParsing(byteCount);
   }
 
-  /** Removes the requests that the rates allow now. */
-  void pollRequests(long nowMicros, Consumer<T> starter) {
-    List<Account> limitedAccounts = new ArrayList<>();
-    while (!isEmpty() && nodeBucket.hasTokens(rates.nodeRate(), nowMicros)) {
-      Account account = backloggedAccounts.remove();
-      boolean hasFixedRateTokens = account.hasFixedRateTokens(nowMicros);
-      if (!hasFixedRateTokens || !account.hasTokens(nowMicros)) {
-        // A higher operator rate would not help an account that a fixed rate limits.
-        wasOperatorLimited |= hasFixedRateTokens;
-        limitedAccounts.add(account);
+  /** Starts the requests that the rates allow now. */
+  void startRequests(long nowMicros) {
+    List<Flow> limitedFlows = new ArrayList<>();
+    while (nodeBucket.hasTokens(rates.nodeRate(), nowMicros)
+        && findNextFlows(nowMicros) instanceof Queue<Flow> flows) {
+      Flow flow = flows.remove();
+      if (!hasOperatorTokens(flow.account, nowMicros)) {
+        limitedFlows.add(flow);
         continue;
       }
-      if (account.finishTag <= account.startTag) {
-        virtualTime = Math.max(virtualTime, account.startTag);
-        Entry<T> entry =
-            isNodeBacklogged && hasEntryBefore(account, nowMicros - TARGET_WAIT_MICROS)
-                ? account.entries.removeLast()
-                : account.entries.removeFirst();
-        releaseBytes(account, entry);
-        chargeAccount(account, entry.cost());
-        account.excessBucket.removeTokens(
-            RequestCost.estimateUnparsedExcess(entry.byteCount() - REQUEST_OVERHEAD_BYTES));
-        starter.accept(entry.request());
+      if (flow.finishTag <= flow.startTag) {
+        virtualTime = Math.max(virtualTime, flow.startTag);
+        QueuedRequest request =
+            isNodeBacklogged && flow.getWaitMicros(nowMicros) > MAX_FIFO_WAIT_MICROS
+                ? flow.requests.removeLast()
+                : flow.requests.removeFirst();
+        releaseBytes(flow, request);
+        chargeRequest(flow, request.byteCount, request.isSubmission);
+        request.startRequest();
       }
-      if (!account.entries.isEmpty()) {
-        scheduleAccount(account);
+      if (!flow.requests.isEmpty()) {
+        scheduleFlow(flow);
       }
     }
-    isNodeBacklogged = !isEmpty();
-    wasNodeLimited |= isNodeBacklogged;
-    limitedAccounts.forEach(this::scheduleAccount);
+    isNodeBacklogged = findNextFlows(nowMicros) != null;
+    isLinkBacklogged = !submissionFlows.isEmpty() && !linkBucket.hasTokens(rates.linkRate(), nowMicros);
+    usage.isNodeLimited |= isNodeBacklogged;
+    usage.isLinkLimited |= isLinkBacklogged;
+    limitedFlows.forEach(this::scheduleFlow);
   }
 
-  /** Removes each request that arrived before {@code cutoffMicros}, and passes its arrival time. */
-  void expireRequests(long cutoffMicros, ObjLongConsumer<T> refuser) {
-    backloggedAccounts.removeIf(account -> {
-      while (hasEntryBefore(account, cutoffMicros)) {
-        Entry<T> entry = account.entries.removeFirst();
-        releaseBytes(account, entry);
-        refuser.accept(entry.request(), entry.arrivalMicros());
-      }
-      return account.entries.isEmpty();
-    });
+  /** Removes the oldest requests of each flow while they match {@code isExpired}. */
+  void expireRequests(Predicate<QueuedRequest> isExpired, Consumer<QueuedRequest> refuser) {
+    Predicate<Flow> expireFlow =
+        flow -> {
+          while (!flow.requests.isEmpty() && isExpired.test(flow.requests.getFirst())) {
+            QueuedRequest request = flow.requests.removeFirst();
+            releaseBytes(flow, request);
+            refuser.accept(request);
+          }
+          return flow.requests.isEmpty();
+        };
+    readFlows.removeIf(expireFlow);
+    submissionFlows.removeIf(expireFlow);
   }
 
-  /** Returns the usage since the previous call. */
+  /** Returns the usage since the previous call, and deletes the accounts of idle operators. */
   Usage finishInterval() {
-    Usage usage =
-        new Usage(
-            intervalCost, maxOperatorCost, wasNodeLimited, wasOperatorLimited, hasQueuedArrival);
-    hasQueuedArrival = false;
-    intervalIndex++;
-    intervalCost = 0;
-    maxOperatorCost = 0;
-    wasNodeLimited = false;
-    wasOperatorLimited = false;
-    return usage;
-  }
-
-  /** Deletes the accounts without requests, without a debt and without a recent charge. */
-  void removeIdleAccounts(long nowMicros) {
-    if (intervalIndex % IDLE_INTERVAL_COUNT != 0) {
-      return;
+    if (++intervalIndex % IDLE_INTERVAL_COUNT == 0) {
+      accountByOperator
+          .values()
+          .removeIf(account -> account.intervalIndex < intervalIndex - IDLE_INTERVAL_COUNT);
     }
-    accountByOperator
-        .values()
-        .removeIf(account ->
-            account.intervalIndex < intervalIndex - IDLE_INTERVAL_COUNT
-                && account.entries.isEmpty()
-                && account.hasTokens(nowMicros));
+    Usage finishedUsage = usage;
+    usage = new Usage();
+    return finishedUsage;
   }
 
   private Account getAccount(String operator) {
-    return accountByOperator.computeIfAbsent(operator, Account::new);
+    Account account = accountByOperator.get(operator);
+    if (account == null) {
+      account = new Account(operator.equals(ANONYMOUS_OPERATOR));
+      account.limits.setQuotaRate(quotaRateByOperator.get(operator));
+      accountByOperator.put(operator, account);
+    }
+    markActive(account);
+    return account;
   }
 
-  private boolean hasEntryBefore(Account account, long cutoffMicros) {
-    Entry<T> oldest = account.entries.peekFirst();
-    return oldest != null && oldest.arrivalMicros() < cutoffMicros;
+  private void markActive(Account account) {
+    if (account.intervalIndex != intervalIndex) {
+      account.intervalIndex = intervalIndex;
+      account.intervalArrivalCount = 0;
+      account.intervalCost = 0;
+    }
   }
 
-  private void scheduleAccount(Account account) {
-    account.startTag = Math.max(account.finishTag, virtualTime);
-    backloggedAccounts.add(account);
+  private Flow getFlow(QueuedRequest request) {
+    return getAccount(request.operator).getFlow(request.isSubmission, request.isUrgent);
   }
 
-  private void releaseBytes(Account account, Entry<T> entry) {
-    account.queuedBytes -= entry.byteCount();
-    queuedBytes -= entry.byteCount();
+  /** Returns the queue whose first flow is next, or null if no flow may start. */
+  private @Nullable Queue<Flow> findNextFlows(long nowMicros) {
+    if (submissionFlows.isEmpty() || !linkBucket.hasTokens(rates.linkRate(), nowMicros)) {
+      return readFlows.isEmpty() ? null : readFlows;
+    }
+    return readFlows.isEmpty() || FLOW_ORDER.compare(submissionFlows.element(), readFlows.element()) <= 0
+        ? submissionFlows
+        : readFlows;
   }
 
-  private void chargeAccount(Account account, double cost) {
-    account.chargeCost(cost);
-    chargeNode(account, cost);
+  private boolean hasOperatorTokens(Account account, long nowMicros) {
+    if (account.isAnonymous) {
+      return true;
+    }
+    // A higher operator rate would not help an account that a fixed rate limits.
+    if (!account.limits.hasFixedRateTokens(nowMicros)) {
+      return false;
+    }
+    boolean hasTokens = account.limits.hasTokens(rates.operatorRate(), nowMicros);
+    usage.isOperatorLimited |= !hasTokens;
+    return hasTokens;
+  }
+
+  private void scheduleFlow(Flow flow) {
+    flow.startTag = Math.max(flow.finishTag, virtualTime);
+    (flow.requests.getFirst().isSubmission ? submissionFlows : readFlows).add(flow);
+  }
+
+  private void releaseBytes(Flow flow, QueuedRequest request) {
+    flow.queuedBytes -= request.byteCount + REQUEST_OVERHEAD_BYTES;
+    queuedBytes -= request.byteCount + REQUEST_OVERHEAD_BYTES;
+  }
+
+  private void chargeRequest(Flow flow, int byteCount, boolean isSubmission) {
+    double cost = RequestCost.estimateRequest(byteCount);
+    chargeNode(flow.account, cost);
+    flow.account.limits.chargeCost(cost, rates.operatorRate());
+    flow.account.limits.startParsing(byteCount);
+    advanceFlow(flow, isSubmission ? Math.max(cost, chargeLinks(byteCount)) : cost);
+  }
+
+  private void advanceFlow(Flow flow, double cost) {
+    flow.finishTag = Math.max(flow.finishTag, virtualTime) + cost / flow.weight;
   }
 
   private void chargeNode(Account account, double cost) {
+    markActive(account);
     nodeBucket.removeTokens(cost);
-    account.intervalCost =
-        cost + (account.intervalIndex == intervalIndex ? account.intervalCost : 0);
-    account.intervalIndex = intervalIndex;
-    intervalCost += cost;
-    maxOperatorCost = Math.max(maxOperatorCost, account.intervalCost);
+    account.intervalCost += cost;
+    usage.startedCost += cost;
+    usage.maxOperatorCost = Math.max(usage.maxOperatorCost, account.intervalCost);
   }
 }

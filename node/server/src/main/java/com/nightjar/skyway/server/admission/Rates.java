@@ -1,7 +1,10 @@
 package com.nightjar.skyway.server.admission;
 
-/** The cost that may start in each second at one node, in total and for any one operator. */
-record Rates(double nodeRate, double operatorRate) {
+/**
+ * The cost that may start in each second at one node: in total, for any one operator, and for the
+ * submissions, by their {@linkplain RequestCost#estimateLinkCost size}.
+ */
+record Rates(double nodeRate, double operatorRate, double linkRate) {
   /** A rate that no node can reach. */
   static final double UNLIMITED = 1e9;
 }

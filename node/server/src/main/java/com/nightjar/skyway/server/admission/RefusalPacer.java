@@ -6,29 +6,29 @@ import java.util.Queue;
 import java.util.function.Consumer;
 
 /**
- * Limits the rate at which refusals are sent. Receiving a request costs half as much as accepting
- * it, so clients that retry at once would otherwise take the CPU that deciding needs.
+ * Delays the refusals of clients that retry at once, whose attempts would otherwise take the CPU
+ * that deciding needs. It sends them as fast as their retries find capacity.
  */
-final class RefusalPacer<T> {
+final class RefusalPacer {
   /**
    * Counts from the request's arrival. It is below the default {@code wait_ms}, for which clients
    * are prepared to wait.
    */
   static final long MAX_DELAY_MICROS = 8_000_000;
 
-  static final double MIN_RATE = 1_000;
+  private static final double MIN_RATE = 100;
 
   /** The stream state of a request whose refusal is delayed. */
   private static final int REFUSAL_BYTES = 1_000;
 
-  private static final double INCREASE_FACTOR = 1.02;
-  private static final double DECREASE_FACTOR = 0.85;
+  /** The increase in one interval, as a share of the cost that starts. */
+  private static final double INCREASE_SHARE = 0.05;
 
-  private record Entry<T>(T refusal, long deadlineMicros) {}
+  private static final double DECREASE_FACTOR = 0.9;
 
-  private final Queue<Entry<T>> entries =
-      new PriorityQueue<>(Comparator.comparingLong(Entry::deadlineMicros));
-  private final TokenBucket bucket = new TokenBucket(0.05);
+  private final Queue<QueuedRequest> requests =
+      new PriorityQueue<>(Comparator.comparingLong(request -> request.arrivalMicros));
+  private final TokenBucket bucket = new TokenBucket(/* burstSeconds= */ 0.05);
   private final long maxDelayedCount;
   private double rate = MIN_RATE;
 
@@ -37,35 +37,34 @@ final class RefusalPacer<T> {
   }
 
   int getDelayedCount() {
-    return entries.size();
+    return requests.size();
   }
 
-  void addRefusal(T refusal, long arrivalMicros) {
-    entries.add(new Entry<>(refusal, arrivalMicros + MAX_DELAY_MICROS));
+  void addRefusal(QueuedRequest request) {
+    requests.add(request);
   }
 
-  /** Raises the rate in each interval in which the retries would find spare capacity. */
-  void updateRate(boolean hasSpareCapacity) {
+  void updateRate(boolean hasSpareCapacity, double startedRate) {
     rate =
-        Math.max(
-            MIN_RATE,
-            rate * (hasSpareCapacity && !entries.isEmpty() ? INCREASE_FACTOR : DECREASE_FACTOR));
+        hasSpareCapacity && !requests.isEmpty()
+            ? rate + INCREASE_SHARE * Math.max(startedRate, rate)
+            : Math.max(MIN_RATE, rate * DECREASE_FACTOR);
   }
 
-  void flushRefusals(Consumer<T> sender) {
-    entries.forEach(entry -> sender.accept(entry.refusal()));
-    entries.clear();
+  void flushRefusals(Consumer<QueuedRequest> sender) {
+    requests.forEach(sender);
+    requests.clear();
   }
 
-  void pollRefusals(long nowMicros, Consumer<T> sender) {
-    while (!entries.isEmpty()) {
+  void pollRefusals(long nowMicros, Consumer<QueuedRequest> sender) {
+    while (!requests.isEmpty()) {
       if (bucket.hasTokens(rate, nowMicros)) {
         bucket.removeTokens(1);
-      } else if (entries.size() <= maxDelayedCount
-          && entries.element().deadlineMicros() > nowMicros) {
+      } else if (requests.size() <= maxDelayedCount
+          && requests.element().arrivalMicros + MAX_DELAY_MICROS > nowMicros) {
         return;
       }
-      sender.accept(entries.remove().refusal());
+      sender.accept(requests.remove());
     }
   }
 }

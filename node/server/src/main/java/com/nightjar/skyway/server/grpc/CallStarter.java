@@ -83,6 +83,7 @@ final class CallStarter {
           lineage.requireRetained("session", context.session());
           FeedCursor.requireRetained(
               lineage, CommonFields.findAfter(request), request instanceof SkywayProto.FeedRequest);
+          MessageContent content = new MessageContent(request, isSubmission);
           Supplier<CompletableFuture<T>> start = () -> operation.apply(context);
           Supplier<CompletableFuture<T>> call =
               () ->
@@ -94,11 +95,11 @@ final class CallStarter {
               .runOperation(
                   context,
                   () ->
-                      services.admission().tryStartRequest(caller, byteCount, isSubmission)
+                      services.admission().tryStartRequest(caller, content)
                           ? call.get()
                           : services
                               .admission()
-                              .queueRequest(caller, byteCount, isSubmission, executor, call));
+                              .queueRequest(caller, content, executor, call, refusal -> CompletableFuture.failedFuture(refusal.toException())));
         };
     if (isInline) {
       return authenticateCaller().thenCompose(admitter);

@@ -10,6 +10,11 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import com.nightjar.skyway.server.admission.Refusal;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +27,9 @@ record Response(
     List<Header> extraHeaders,
     ByteBuffer content,
     @Nullable BodyStream stream) {
+  private static final Map<Refusal, Response> RESPONSE_BY_REFUSAL =
+      Stream.of(Refusal.values()).collect(Collectors.toMap(refusal -> refusal, refusal -> createError(refusal.toException())));
+
   /** A header whose name is in lower case. */
   record Header(CharSequence name, CharSequence value) {}
 
@@ -56,6 +64,12 @@ record Response(
       case UNAUTHENTICATED -> response.addHeader(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
       default -> response;
     };
+  }
+
+  /** Shares the formatted error, because an overloaded node refuses most of its requests. */
+  static Response createRefusal(Refusal refusal) {
+    Response shared = Objects.requireNonNull(RESPONSE_BY_REFUSAL.get(refusal));
+    return new Response(shared.status, shared.contentType, shared.extraHeaders, shared.content.duplicate(), null);
   }
 
   /** Returns a copy with one more header. */

@@ -26,6 +26,7 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import com.nightjar.skyway.server.admission.RequestContent;
 import org.jspecify.annotations.Nullable;
 
 /** Finds a request's endpoint and caller, and turns failures into responses. It is thread-safe. */
@@ -279,11 +280,9 @@ final class Router {
     int byteCount = request.body().length();
     boolean isInline = byteCount <= ApiServices.MAX_INLINE_REQUEST_BYTES;
     boolean requiresAdmission = request.target().route().requiresAdmission();
+    RequestContent content = new JsonContent(request);
     boolean isAdmitted =
-        !requiresAdmission
-            || services
-                .admission()
-                .tryStartRequest(context.caller(), byteCount, trace.isSubmission());
+        !requiresAdmission || services.admission().tryStartRequest(context.caller(), content);
     Request retained = isInline && isAdmitted ? request : request.detachBody();
     Supplier<CompletableFuture<Response>> call =
         () -> {
@@ -308,7 +307,7 @@ final class Router {
         : services
             .admission()
             .queueRequest(
-                context.caller(), byteCount, trace.isSubmission(), context.executor(), call);
+                context.caller(), content, context.executor(), call, refusal -> CompletableFuture.completedFuture(Response.createRefusal(refusal)));
   }
 
   private static QueryStringDecoder decodeTarget(String uri) {

@@ -3,7 +3,6 @@ package com.nightjar.skyway.server.admission;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.model.ErrorCode;
-import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.replica.NodeLoad;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -68,11 +67,9 @@ final class AdmissionPolicyTest {
   }
 
   @Test
-  void delaysRefusalsBeyondTheirRate() {
+  void answersEveryRequestAtShutdown() {
     runLoad(6_000, _ -> sendRush(80));
     assertThat(policy.getRefusalCount()).isGreaterThan(100_000);
-    assertThat(requests.stream().filter(request -> request.isRefusalSent).count())
-        .isBetween(1_000L, (long) (4 * RefusalPacer.MIN_RATE));
     policy.refuseAllRequests();
     assertThat(requests).allMatch(request -> request.isStarted() != request.isRefusalSent);
   }
@@ -306,7 +303,7 @@ final class AdmissionPolicyTest {
       backlog -= work;
       utilization += (work / CAPACITY_PER_MILLI - utilization) / 25;
       delaysMicros.add((long) (1_000 * backlog / CAPACITY_PER_MILLI));
-      if (getNowMicros() % RateController.INTERVAL_MICROS == 0) {
+      if (getNowMicros() % Usage.INTERVAL_MICROS == 0) {
         long delayMicros = delaysMicros.get(Math.max(0, nowMillis - FEEDBACK_MILLIS));
         policy.recordLoad(
             new NodeLoad(delayMicros, isGroupDelayed ? delayMicros : 0, utilization),
@@ -327,12 +324,13 @@ final class AdmissionPolicyTest {
   }
 
   private void sendRequest(String operator, double cost, int byteCount) {
-    Request request = new Request(operator, cost, byteCount);
+    RequestContent content = TestContent.createFlight(byteCount, requests.size());
+    Request request = new Request(operator, cost, content);
     requests.add(request);
-    if (policy.tryStartRequest(operator, byteCount, getNowMicros())) {
+    if (policy.tryStartRequest(operator, content, getNowMicros())) {
       request.startRequest();
-    } else {
-      policy.queueRequest(operator, byteCount, request, getNowMicros());
+    } else if (policy.queueRequest(request, getNowMicros()) != null) {
+      request.sendRefusal();
     }
   }
 
@@ -351,19 +349,16 @@ final class AdmissionPolicyTest {
     return latencies[latencies.length * 99 / 100];
   }
 
-  private final class Request implements AdmissionPolicy.QueuedRequest {
-    final String operator;
+  private final class Request extends QueuedRequest {
     final double cost;
-    final int byteCount;
     final int arrivalMillis = nowMillis;
     int startMillis;
     double latencyMillis;
     ErrorCode error;
     boolean isRefusalSent;
 
-    Request(String operator, double cost, int byteCount) {
-      this.byteCount = byteCount;
-      this.operator = operator;
+    Request(String operator, double cost, RequestContent content) {
+      super(operator, content);
       this.cost = cost;
     }
 
@@ -372,7 +367,7 @@ final class AdmissionPolicyTest {
     }
 
     @Override
-    public void startRequest() {
+    void startRequest() {
       startMillis = nowMillis;
       latencyMillis = nowMillis - arrivalMillis + (backlog + cost) / CAPACITY_PER_MILLI;
       if (byteCount > RequestCost.MAX_INLINE_BYTES) {
@@ -390,12 +385,12 @@ final class AdmissionPolicyTest {
     }
 
     @Override
-    public void rejectRequest(RequestException refusal) {
-      error = refusal.getCode();
+    void rejectRequest(Refusal refusal) {
+      error = refusal.toException().getCode();
     }
 
     @Override
-    public void sendRefusal() {
+    void sendRefusal() {
       isRefusalSent = true;
       latencyMillis = nowMillis - arrivalMillis;
     }

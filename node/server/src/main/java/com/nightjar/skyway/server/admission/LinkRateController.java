@@ -1,15 +1,13 @@
 package com.nightjar.skyway.server.admission;
 
 /**
- * Limits the node's submissions to what its links to a majority carry, once in each interval of the
- * {@link RateController}. Unlike a thread's delay, their backlog is caused by this node's own
+ * Limits the node's submissions to what its links to a majority carry. Unlike a thread's delay, their backlog is caused by this node's own
  * requests, so its target is fixed and the rate may fall much further.
  */
-final class BacklogController {
+final class LinkRateController {
   private static final double TARGET_SECONDS = 0.15;
   private static final double MIN_RATE = 20;
   private static final double SMOOTHING_FACTOR = 0.1;
-  private static final double INTERVAL_SECONDS = RateController.INTERVAL_MICROS / 1e6;
 
   // The feedback takes a round trip and a queueing delay, so the gains are low.
   private static final double PROPORTIONAL_GAIN = 2;
@@ -45,9 +43,8 @@ final class BacklogController {
     return backlogSeconds < TARGET_SECONDS;
   }
 
-  /** {@code startedRate} is the cost per second that started in the last interval. */
-  void updateRate(long backlogMicros, double startedRate, boolean isNodeLimited) {
-    meanRate += SMOOTHING_FACTOR * (startedRate - meanRate);
+  void updateRate(Usage usage, long backlogMicros) {
+    meanRate += SMOOTHING_FACTOR * (usage.startedLinkCost / usage.elapsedSeconds - meanRate);
     double previousSeconds = backlogSeconds;
     backlogSeconds = backlogMicros / 1e6;
     if (rate == Rates.UNLIMITED) {
@@ -62,17 +59,17 @@ final class BacklogController {
         backlogSeconds < TARGET_SECONDS / 3 ? recoveryLogStep + RECOVERY_ACCELERATION : 0;
     double logStep =
         recoveryLogStep
-            + PROPORTIONAL_GAIN * (TARGET_SECONDS - backlogSeconds) * INTERVAL_SECONDS
+            + PROPORTIONAL_GAIN * (TARGET_SECONDS - backlogSeconds) * Usage.INTERVAL_SECONDS
             + DERIVATIVE_GAIN * (previousSeconds - backlogSeconds);
     rate =
         Math.clamp(
             rate * Math.exp(Math.clamp(logStep, -MAX_LOG_STEP, MAX_LOG_STEP)),
             MIN_RATE,
             Math.max(rate, 2 * (meanRate + MIN_RATE)));
-    if (isNodeLimited && backlogSeconds >= TARGET_SECONDS / 2) {
+    if (usage.isLinkLimited && backlogSeconds >= TARGET_SECONDS / 2) {
       limitedIntervalCount = Math.min(limitedIntervalCount + 1, OVERLOAD_INTERVAL_COUNT);
     }
-    unlimitedIntervalCount = isNodeLimited || backlogMicros > 0 ? 0 : unlimitedIntervalCount + 1;
+    unlimitedIntervalCount = usage.isLinkLimited || backlogMicros > 0 ? 0 : unlimitedIntervalCount + 1;
     if (unlimitedIntervalCount == END_INTERVAL_COUNT) {
       rate = Rates.UNLIMITED;
       limitedIntervalCount = 0;

@@ -3,15 +3,16 @@ package com.nightjar.skyway.server.admission;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.model.ErrorCode;
-import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.replica.NodeLoad;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** The policy in front of a modelled link, in steps of 1 ms of simulated time. */
-final class SubmissionThrottleTest {
+final class LinkRateTest {
   private static final int BODY_BYTES = 1_000;
+  private static final RequestContent FLIGHT = TestContent.createFlight(BODY_BYTES, 0);
+  private static final RequestContent READ = new TestContent(0, /* isSubmission= */ false, /* isUrgent= */ false, 0, 0);
   private static final int FEEDBACK_MILLIS = 200;
 
   private final AdmissionPolicy policy = new AdmissionPolicy(512 << 20);
@@ -44,10 +45,13 @@ final class SubmissionThrottleTest {
 
   @Test
   void raisesRateQuicklyWhileBacklogIsFarBelowTarget() {
-    BacklogController controller = new BacklogController();
-    controller.updateRate(2_000_000, 0, true);
+    LinkRateController controller = new LinkRateController();
+    Usage usage = new Usage();
+    usage.isLinkLimited = true;
+    controller.updateRate(usage, 2_000_000);
     for (int interval = 0; interval < 60; interval++) {
-      controller.updateRate(30_000, controller.getRate(), true);
+      usage.startedLinkCost = controller.getRate() * usage.elapsedSeconds;
+      controller.updateRate(usage, 30_000);
     }
 
     assertThat(controller.getRate()).isGreaterThan(1_000);
@@ -70,10 +74,10 @@ final class SubmissionThrottleTest {
       if (nowMillis % 100 == 0) {
         submitPlan("small");
       }
-      assertThat(policy.tryStartRequest("reader", 0, nowMicros)).isTrue();
+      assertThat(policy.tryStartRequest("reader", READ, nowMicros)).isTrue();
       unsentCount = Math.max(0, unsentCount - capacityPerMilli);
       backlogsMicros.add((long) (1_000 * unsentCount / capacityPerMilli));
-      if (nowMicros % RateController.INTERVAL_MICROS == 0) {
+      if (nowMicros % Usage.INTERVAL_MICROS == 0) {
         long backlogMicros = backlogsMicros.get(Math.max(0, nowMillis - FEEDBACK_MILLIS));
         policy.recordLoad(new NodeLoad(0, 0, 0, backlogMicros), nowMicros);
       }
@@ -84,21 +88,20 @@ final class SubmissionThrottleTest {
   private void submitPlan(String operator) {
     Request request = new Request(operator);
     requests.add(request);
-    if (policy.tryStartSubmission(operator, BODY_BYTES, 1_000L * nowMillis)) {
+    if (policy.tryStartRequest(operator, FLIGHT, 1_000L * nowMillis)) {
       request.startRequest();
     } else {
-      policy.queueSubmission(operator, BODY_BYTES, request, 1_000L * nowMillis);
+      var _ = policy.queueRequest(request, 1_000L * nowMillis);
     }
   }
 
-  private final class Request implements AdmissionPolicy.QueuedRequest {
-    final String operator;
+  private final class Request extends QueuedRequest {
     final int arrivalMillis = nowMillis;
     int startMillis;
     ErrorCode error;
 
     Request(String operator) {
-      this.operator = operator;
+      super(operator, FLIGHT);
     }
 
     boolean isStarted() {
@@ -106,17 +109,17 @@ final class SubmissionThrottleTest {
     }
 
     @Override
-    public void startRequest() {
+    void startRequest() {
       startMillis = nowMillis;
       unsentCount++;
     }
 
     @Override
-    public void rejectRequest(RequestException refusal) {
-      error = refusal.getCode();
+    void rejectRequest(Refusal refusal) {
+      error = refusal.toException().getCode();
     }
 
     @Override
-    public void sendRefusal() {}
+    void sendRefusal() {}
   }
 }

@@ -1,0 +1,30 @@
+package com.nightjar.skyway.server.admission;
+
+/** A request that could not start at once. It is either started, or rejected and then answered. */
+abstract class QueuedRequest {
+  final String operator;
+  final int byteCount;
+  final boolean isSubmission;
+  final boolean isUrgent;
+  final int fingerprint;
+  final int source;
+
+  /** Is set by {@link AdmissionPolicy#queueRequest}. */
+  long arrivalMicros;
+
+  QueuedRequest(String operator, RequestContent content) {
+    this.operator = operator;
+    byteCount = content.getByteCount();
+    isSubmission = content.isSubmission();
+    isUrgent = content.isUrgent();
+    fingerprint = 31 * content.computeFingerprint() + operator.hashCode();
+    source = RetryDetector.computeSource(operator, content);
+  }
+
+  abstract void startRequest();
+
+  /** Releases the request's content. */
+  abstract void rejectRequest(Refusal refusal);
+
+  abstract void sendRefusal();
+}

@@ -1,0 +1,70 @@
+package com.nightjar.skyway.server.http;
+
+import com.nightjar.skyway.server.admission.RequestContent;
+import com.nightjar.skyway.server.admission.WriteSummary;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.util.HexFormat;
+import java.util.zip.CRC32C;
+
+/** Classifies a request for admission, without parsing the body of a new flight. */
+record JsonContent(Request request) implements RequestContent {
+  private static final int CELL_DIGIT_COUNT = 15;
+  private static final int MAX_CELL_OFFSET = 512;
+
+  @Override
+  public int getByteCount() {
+    return request.body().length();
+  }
+
+  @Override
+  public boolean isSubmission() {
+    return request.target().route().isSubmission();
+  }
+
+  @Override
+  public boolean isUrgent() {
+    return switch (request.target().route()) {
+      case GET_CLEARANCE, CLOSE_AREA -> true;
+      case AMEND_PLAN -> isUrgentWrite(/* isAmendment= */ true);
+      case SUBMIT_PLAN, SUBMIT_FLIGHT -> mayBeUrgent() && isUrgentWrite(/* isAmendment= */ false);
+      default -> false;
+    };
+  }
+
+  /** Finds the first string of 15 hexadecimal digits. */
+  @Override
+  public long findFirstCell() {
+    byte[] body = request.body().array();
+    int endIndex = Math.min(MAX_CELL_OFFSET, getByteCount() - CELL_DIGIT_COUNT);
+    for (int start = 1; start < endIndex; start++) {
+      if (body[start] == '8' && body[start - 1] == '"' && body[start + CELL_DIGIT_COUNT] == '"') {
+        long cell = 0;
+        int index = start;
+        while (HexFormat.isHexDigit(body[index])) {
+          cell = (cell << 4) | HexFormat.fromHexDigit(body[index++]);
+        }
+        if (index == start + CELL_DIGIT_COUNT) {
+          return cell;
+        }
+      }
+    }
+    return 0;
+  }
+
+  @Override
+  public int computeFingerprint() {
+    CRC32C checksum = new CRC32C();
+    checksum.update(request.body().array(), 0, getByteCount());
+    return (int) checksum.getValue() ^ request.target().path().hashCode();
+  }
+
+  private boolean mayBeUrgent() {
+    String text = new String(request.body().array(), 0, getByteCount(), StandardCharsets.ISO_8859_1);
+    return text.contains("replaces") || text.contains("constraints") || text.contains("emergency");
+  }
+
+  private boolean isUrgentWrite(boolean isAmendment) {
+    return WriteSummary.readJson(request.body().array(), getByteCount(), isAmendment).isUrgent(Instant.now());
+  }
+}

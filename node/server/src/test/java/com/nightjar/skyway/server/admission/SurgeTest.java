@@ -1,0 +1,64 @@
+package com.nightjar.skyway.server.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.nightjar.skyway.server.admission.ClusterModel.Operation;
+import com.nightjar.skyway.server.admission.ClusterModel.RetryRule;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The feedback loops between refusals, retries and processor time. */
+final class SurgeTest {
+  private static final int START_MILLIS = 6_000;
+  private static final int END_MILLIS = 16_000;
+  private static final double USUAL_LOAD = 0.4;
+
+  /** The refused plans, of 20 s at the capacity, drain in what the usual load leaves. */
+  private static final int DRAIN_MILLIS = (int) (20_000 / (1 - USUAL_LOAD));
+
+  @ParameterizedTest
+  @CsvSource({
+    "NEVER, 20000", "NEVER, 100000", "AFTER_RETRY_AFTER, 30000", "AT_ONCE_AT_SAME_NODE, 30000", "AT_ONCE_AT_NEXT_NODE, 30000"
+  })
+  void decidesNearCapacityAndRecoversAfterThreeTimesTheCapacity(RetryRule rule, int capacity) {
+    ClusterModel model = new ClusterModel(capacity, rule);
+    int normalMillis = END_MILLIS + (rule == RetryRule.NEVER ? 1_000 : DRAIN_MILLIS + 5_000);
+
+    model.runLoad(normalMillis + 2_000, millis -> isInSurge(millis) ? 3 : USUAL_LOAD);
+
+    List<Operation> all = model.operations;
+    assertThat(all.stream().filter(operation -> isInSurge(operation.startMillis)).count())
+        .isGreaterThan(9L * capacity);
+    assertThat(computePercentile(all, 99, operation -> isInSurge(operation.startMillis), operation -> operation.attemptLatencyMillis))
+        .isLessThan(300);
+    assertThat(computePercentile(all, 99, operation -> operation.firstRefusalDelayMillis >= 0, operation -> operation.firstRefusalDelayMillis))
+        .isLessThan(100);
+    assertThat(all.stream().filter(operation -> operation.isUrgent || operation.dueMillis > normalMillis).filter(operation -> operation.attemptCount > 1 || operation.startMillis < 0).count())
+        .isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 80", "1, 400", "1, 1000", "5, 400", "12, 150", "12, 400", "12, 1000"})
+  void refusesNothingAfterPause(int nodeCount, int pauseMillis) {
+    ClusterModel model = new ClusterModel(60_000, RetryRule.NEVER);
+    model.runLoad(START_MILLIS, _ -> 0.6);
+
+    model.pauseNodes(nodeCount, pauseMillis);
+    model.runLoad(6_000, _ -> 0.6);
+
+    assertThat(model.operations.stream().filter(operation -> operation.startMillis < 0).count()).isZero();
+  }
+
+  private static boolean isInSurge(int millis) {
+    return millis >= START_MILLIS && millis < END_MILLIS;
+  }
+
+  private static double computePercentile(
+      List<Operation> operations, int percentile, Predicate<Operation> filter, ToDoubleFunction<Operation> value) {
+    double[] values = operations.stream().filter(filter).mapToDouble(value).sorted().toArray();
+    return values[values.length * percentile / 100];
+  }
+}

@@ -112,9 +112,8 @@ final class AdmissionPolicy {
             request.sendRefusal();
           }
         });
-    // A few refusals show that the retries just fill the capacity.
     pacer.updateRate(
-        refusalCount - intervalStartRefusalCount <= usage.startedCost / 10,
+        hasSpareCapacity(usage, load),
         nodeController.getStartedRate());
     intervalStartRefusalCount = refusalCount;
   }
@@ -172,6 +171,14 @@ final class AdmissionPolicy {
     }
   }
 
+  /** Returns whether more retries would be accepted, at this node or at the others. */
+  private boolean hasSpareCapacity(Usage usage, NodeLoad load) {
+    return refusalCount - intervalStartRefusalCount <= usage.startedCost / 10
+        || (load.groupDelayMicros() < GROUP_CONGESTION_MICROS / 2
+            && intervalStartMicros < groupCongestionEndMicros
+            && !linkController.isOverloaded());
+  }
+
   private long getTimeoutMicros(QueuedRequest request) {
     boolean needsOverloadedLinks = request.isSubmission && linkController.isOverloaded();
     if (!needsOverloadedLinks && !nodeController.isOverloaded()) {
@@ -192,7 +199,7 @@ final class AdmissionPolicy {
             ? Refusal.NODE_OVERLOADED
             : Refusal.SHARE_EXCEEDED;
     request.rejectRequest(refusal);
-    if (refusal == Refusal.SHARE_EXCEEDED && retryDetector.detectEarlyRetry(request)) {
+    if (retryDetector.detectEarlyRetry(request, /* permitsFailover= */ refusal == Refusal.NODE_OVERLOADED)) {
       pacer.addRefusal(request);
       return null;
     }

@@ -61,13 +61,13 @@ final class RetryDetector {
     }
   }
 
-  /** Must be called once for each refused request. */
-  boolean detectEarlyRetry(QueuedRequest request) {
+  /** Must be called once for each refused request. After a 503, a failover need not wait. */
+  boolean detectEarlyRetry(QueuedRequest request, boolean permitsFailover) {
     long refusal = refusals[computeIndex(request.fingerprint, FINGERPRINT_BITS)];
     if ((int) (refusal >> Integer.SIZE) == request.fingerprint) {
       return (int) (request.arrivalMicros / 1_000) - (int) refusal < MIN_RETRY_MILLIS;
     }
-    return refusalBudgets[request.source]-- < 0;
+    return !permitsFailover && refusalBudgets[request.source]-- < 0;
   }
 
   void recordSentRefusal(QueuedRequest request, long nowMicros) {

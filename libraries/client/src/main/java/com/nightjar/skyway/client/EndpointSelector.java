@@ -152,7 +152,8 @@ final class EndpointSelector {
   }
 
   private boolean isSuspected(Endpoint endpoint) {
-    return endpoint.hasFailed && nanoClock.getAsLong() - endpoint.failureNanos < endpoint.suspicionNanos;
+    return endpoint.hasFailed
+        && nanoClock.getAsLong() - endpoint.failureNanos < endpoint.suspicionNanos;
   }
 
   private boolean isRecent(long nanos) {
@@ -160,6 +161,7 @@ final class EndpointSelector {
   }
 
   private Endpoint getEndpoint(URI uri) {
-    return endpointByUri.computeIfAbsent(uri, _ -> new Endpoint(nanoClock.getAsLong() - MAX_ANSWER_AGE_NANOS));
+    return endpointByUri.computeIfAbsent(
+        uri, _ -> new Endpoint(nanoClock.getAsLong() - MAX_ANSWER_AGE_NANOS));
   }
 }

@@ -20,9 +20,9 @@ import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Sends single HTTP requests with the cluster's CA and the caller's token. */
@@ -41,12 +41,17 @@ final class HttpTransport implements AutoCloseable {
 
   /** {@code maxWait} includes all that {@code handler} waits for. */
   <T> HttpResponse<T> sendRequest(
-      URI endpoint, ApiRequest request, HttpResponse.BodyHandler<T> handler, Duration maxWait, NodeConnection.Alternatives alternatives)
+      URI endpoint,
+      ApiRequest request,
+      HttpResponse.BodyHandler<T> handler,
+      Duration maxWait,
+      NodeConnection.Alternatives alternatives)
       throws IOException, InterruptedException {
     HttpRequest httpRequest = createRequest(endpoint, request);
     NodeConnection connection = getConnection(endpoint);
     try {
-      return connection.sendRequest(httpRequest, handler, config.attemptTimeout(), maxWait, alternatives);
+      return connection.sendRequest(
+          httpRequest, handler, config.attemptTimeout(), maxWait, alternatives);
     } catch (IOException error) {
       if (!(error instanceof HttpTimeoutException)
           || !connection.hasAnsweredSince(
@@ -62,11 +67,13 @@ final class HttpTransport implements AutoCloseable {
     // Creating a connection takes milliseconds, and the caller holds a lock.
     return CompletableFuture.supplyAsync(() -> getConnection(endpoint), Thread::startVirtualThread)
         .thenCompose(connection ->
-            connection.probeHealth().whenComplete((response, _) -> {
-              if (response == null) {
-                discardConnection(endpoint, connection);
-              }
-            }))
+            connection
+                .probeHealth()
+                .whenComplete((response, _) -> {
+                  if (response == null) {
+                    discardConnection(endpoint, connection);
+                  }
+                }))
         .handle((response, _) -> NodeConnection.isHealthy(response));
   }
 

@@ -34,7 +34,8 @@ final class NodeCaller {
               endpoint,
               new ApiRequest(path, body, "", false),
               HttpResponse.BodyHandlers.ofByteArray(),
-              config.attemptTimeout(), NodeConnection.Alternatives.NONE);
+              config.attemptTimeout(),
+              NodeConnection.Alternatives.NONE);
       if (response.statusCode() / 100 != 2) {
         throw RequestSender.parseError(
             response.statusCode(), response.body(), /* isWrite= */ false);

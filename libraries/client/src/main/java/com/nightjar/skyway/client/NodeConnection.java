@@ -77,7 +77,8 @@ final class NodeConnection {
         throw new UnsentRequestException(error);
       }
     }
-    long healthyTimeoutNanos = Math.clamp(MAX_HEALTHY_WAIT.toNanos(), timeoutNanos, maxWait.toNanos());
+    long healthyTimeoutNanos =
+        Math.clamp(MAX_HEALTHY_WAIT.toNanos(), timeoutNanos, maxWait.toNanos());
     CompletableFuture<HttpResponse<T>> future = httpClient.sendAsync(request, handler);
     try {
       return awaitResponse(future, startNanos, timeoutNanos, healthyTimeoutNanos, alternatives);
@@ -123,17 +124,22 @@ final class NodeConnection {
         lastAnswerNanos = System.nanoTime();
         return response;
       } catch (ExecutionException error) {
-        throw error.getCause() instanceof IOException cause ? cause : new IOException(error.getCause());
+        throw error.getCause() instanceof IOException cause
+            ? cause
+            : new IOException(error.getCause());
       } catch (TimeoutException _) {
         long silenceNanos = measureSilenceNanos();
         long nowNanos = System.nanoTime();
         boolean hasFailed = hasFailedProbe || silenceNanos >= SILENCE_NANOS;
         boolean hasAlternative =
-            (hasFailed || silenceNanos >= SLOW_PROBE_NANOS) && alternatives.probeForAnswer(startNanos);
+            (hasFailed || silenceNanos >= SLOW_PROBE_NANOS)
+                && alternatives.probeForAnswer(startNanos);
         long elapsedNanos = nowNanos - startNanos;
-        long limitNanos = hasFailed || !hasAnsweredSince(startNanos) ? timeoutNanos : healthyTimeoutNanos;
+        long limitNanos =
+            hasFailed || !hasAnsweredSince(startNanos) ? timeoutNanos : healthyTimeoutNanos;
         if (hasFailed && hasAlternative) {
-          throw new NodeFailureException(hasFailedProbe ? "the node is unhealthy" : "the node is silent");
+          throw new NodeFailureException(
+              hasFailedProbe ? "the node is unhealthy" : "the node is silent");
         }
         if (elapsedNanos >= limitNanos) {
           throw new HttpTimeoutException(

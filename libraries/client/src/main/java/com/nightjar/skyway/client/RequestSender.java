@@ -13,12 +13,10 @@ import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpResponse;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
-import java.util.Comparator;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -26,7 +24,6 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLHandshakeException;
-import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -248,14 +245,20 @@ final class RequestSender {
     }
 
     /** Returns null after a failure that another attempt may not have. */
-    private @Nullable HttpResponse<T> sendAttempt(URI endpoint, List<URI> alternatives) throws InterruptedException {
+    private @Nullable HttpResponse<T> sendAttempt(URI endpoint, List<URI> alternatives)
+        throws InterruptedException {
       long startNanos = System.nanoTime();
       HttpResponse<T> response;
       try {
         response =
             transport.sendRequest(
-                endpoint, request, handler, Duration.ofNanos(deadlineNanos - startNanos),
- sinceNanos -> abandonedCount < MAX_ABANDONED_COUNT && selector.probeForAnswer(alternatives, sinceNanos));
+                endpoint,
+                request,
+                handler,
+                Duration.ofNanos(deadlineNanos - startNanos),
+                sinceNanos ->
+                    abandonedCount < MAX_ABANDONED_COUNT
+                        && selector.probeForAnswer(alternatives, sinceNanos));
       } catch (IOException error) {
         abandonedCount += error instanceof NodeFailureException ? 1 : 0;
         boolean isUnsent =

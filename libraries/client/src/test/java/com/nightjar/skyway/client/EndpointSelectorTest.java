@@ -13,7 +13,9 @@ import org.junit.jupiter.api.Test;
 
 final class EndpointSelectorTest {
   private static final List<URI> ENDPOINTS =
-      IntStream.range(0, 12).mapToObj(index -> URI.create("https://region" + index + ".invalid")).toList();
+      IntStream.range(0, 12)
+          .mapToObj(index -> URI.create("https://region" + index + ".invalid"))
+          .toList();
   private static final URI HOME = ENDPOINTS.getFirst();
   private static final Duration SUSPICION = Duration.ofSeconds(10);
 
@@ -38,7 +40,8 @@ final class EndpointSelectorTest {
   void spreadsRequestsOverNeighborsInverselyToTheirLatency() {
     selector.recordFailure(HOME, SUSPICION);
     for (int index = 1; index <= 4; index++) {
-      selector.recordAnswer(ENDPOINTS.get(index), Duration.ofMillis(index == 1 ? 300 : 100).toNanos());
+      selector.recordAnswer(
+          ENDPOINTS.get(index), Duration.ofMillis(index == 1 ? 300 : 100).toNanos());
     }
 
     assertThat(countAttempts(100)).startsWith(0, 10, 30, 30, 30);

@@ -422,7 +422,8 @@ class SkywayClientTest {
   void leavesSilentNodeBeforeItsTimeoutAndSkipsSilentNeighbor() {
     cluster.healthStatus = 200;
     Duration timeout = Duration.ofSeconds(5);
-    try (SkywayClient client = SkywayClient.connect(cluster.createConfig().withTimeouts(timeout, timeout))) {
+    try (SkywayClient client =
+        SkywayClient.connect(cluster.createConfig().withTimeouts(timeout, timeout))) {
       cluster.silentNodes.addAll(List.of("home-0", "home-1", "near-1"));
 
       assertThat(client.submitPlan(plan).status()).isEqualTo(PlanStatus.ADMITTED);

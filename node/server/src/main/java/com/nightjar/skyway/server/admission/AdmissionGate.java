@@ -53,7 +53,9 @@ public final class AdmissionGate implements AutoCloseable {
         .description(
             "How long a new plan waits for congested links; 0 while they are not congested")
         .register(registry);
-    Gauge.builder("skyway.admission.delayed.refusals", () -> readPolicy(AdmissionPolicy::getDelayedRefusalCount))
+    Gauge.builder(
+            "skyway.admission.delayed.refusals",
+            () -> readPolicy(AdmissionPolicy::getDelayedRefusalCount))
         .description("Refusals that wait because their clients retry before Retry-After")
         .register(registry);
     FunctionCounter.builder(
@@ -98,10 +100,16 @@ public final class AdmissionGate implements AutoCloseable {
       Executor executor,
       Supplier<CompletableFuture<T>> operation,
       Function<Refusal, CompletableFuture<T>> refuser) {
-    QueuedCall<T> call = new QueuedCall<>(getOperator(caller), content, executor, () -> {
+    QueuedCall<T> call =
+        new QueuedCall<>(
+            getOperator(caller),
+            content,
+            executor,
+            () -> {
               caller.accessCheck().run();
               return operation.get();
-            }, refuser);
+            },
+            refuser);
     Refusal refusal = offerRequest(call);
     return refusal == null ? call.result : refuser.apply(refusal);
   }
@@ -189,7 +197,12 @@ public final class AdmissionGate implements AutoCloseable {
     private final Function<Refusal, CompletableFuture<T>> refuser;
     private Supplier<CompletableFuture<T>> operation;
 
-    QueuedCall(String operator, RequestContent content, Executor executor, Supplier<CompletableFuture<T>> operation, Function<Refusal, CompletableFuture<T>> refuser) {
+    QueuedCall(
+        String operator,
+        RequestContent content,
+        Executor executor,
+        Supplier<CompletableFuture<T>> operation,
+        Function<Refusal, CompletableFuture<T>> refuser) {
       super(operator, content);
       this.refuser = refuser;
       this.executor = executor;

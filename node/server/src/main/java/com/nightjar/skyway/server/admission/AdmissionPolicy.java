@@ -47,7 +47,9 @@ final class AdmissionPolicy {
   private long refusalCount;
   private long intervalStartRefusalCount;
 
-  /** Creates a policy whose queued requests, and delayed refusals, each take up to {@code maxBytes}. */
+  /**
+   * Creates a policy whose queued requests, and delayed refusals, each take up to {@code maxBytes}.
+   */
   AdmissionPolicy(long maxBytes) {
     queue = new FairQueue(getRates(), maxBytes);
     pacer = new RefusalPacer(maxBytes);
@@ -58,7 +60,8 @@ final class AdmissionPolicy {
     if (nowMicros >= retryPeriodEndMicros) {
       retryDetector.recordUsualRequest(RetryDetector.computeSource(operator, content));
     }
-    return queue.tryStartRequest(operator, content.getByteCount(), content.isSubmission(), nowMicros);
+    return queue.tryStartRequest(
+        operator, content.getByteCount(), content.isSubmission(), nowMicros);
   }
 
   /** Returns the refusal that the caller must send now, or null if the policy keeps the request. */
@@ -112,9 +115,7 @@ final class AdmissionPolicy {
             request.sendRefusal();
           }
         });
-    pacer.updateRate(
-        hasSpareCapacity(usage, load),
-        nodeController.getStartedRate());
+    pacer.updateRate(hasSpareCapacity(usage, load), nodeController.getStartedRate());
     intervalStartRefusalCount = refusalCount;
   }
 
@@ -134,7 +135,8 @@ final class AdmissionPolicy {
   }
 
   Rates getRates() {
-    return new Rates(nodeController.getRate(), operatorController.getRate(), linkController.getRate());
+    return new Rates(
+        nodeController.getRate(), operatorController.getRate(), linkController.getRate());
   }
 
   long getQueuedBytes() {
@@ -151,7 +153,8 @@ final class AdmissionPolicy {
 
   private void updateRates(Usage usage, NodeLoad load, long nowMicros) {
     // The operator rate contains the burst of a single operator.
-    surgeDetector.recordArrivals(usage.arrivalCount - usage.maxOperatorArrivalCount, usage.elapsedSeconds);
+    surgeDetector.recordArrivals(
+        usage.arrivalCount - usage.maxOperatorArrivalCount, usage.elapsedSeconds);
     boolean isSurge = surgeDetector.isSurge() || nowMicros < retryPeriodEndMicros;
     long lastingDelayMicros =
         Math.max(load.delayMicros() - OWN_DELAY_ALLOWANCE_MICROS, load.groupDelayMicros());
@@ -185,7 +188,9 @@ final class AdmissionPolicy {
       return QUEUE_TIMEOUT_MICROS;
     }
     double rate =
-        Math.min(nodeController.getRate(), needsOverloadedLinks ? linkController.getRate() : Rates.UNLIMITED);
+        Math.min(
+            nodeController.getRate(),
+            needsOverloadedLinks ? linkController.getRate() : Rates.UNLIMITED);
     return request.isUrgent
         ? URGENT_OVERLOAD_TIMEOUT_MICROS
         : Math.max(OVERLOAD_TIMEOUT_MICROS, (long) (1e6 * MIN_QUEUED_COST / rate));
@@ -199,7 +204,8 @@ final class AdmissionPolicy {
             ? Refusal.NODE_OVERLOADED
             : Refusal.SHARE_EXCEEDED;
     request.rejectRequest(refusal);
-    if (retryDetector.detectEarlyRetry(request, /* permitsFailover= */ refusal == Refusal.NODE_OVERLOADED)) {
+    if (retryDetector.detectEarlyRetry(
+        request, /* permitsFailover= */ refusal == Refusal.NODE_OVERLOADED)) {
       pacer.addRefusal(request);
       return null;
     }

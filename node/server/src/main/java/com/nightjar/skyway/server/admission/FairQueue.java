@@ -23,8 +23,8 @@ final class FairQueue {
   static final String ANONYMOUS_OPERATOR = "";
 
   /**
-   * The share of an urgent flow, relative to an ordinary one. With a strict priority, one operator's
-   * flood of clearances could stop all new flights.
+   * The share of an urgent flow, relative to an ordinary one. With a strict priority, one
+   * operator's flood of clearances could stop all new flights.
    */
   private static final double URGENT_WEIGHT = 16;
 
@@ -135,7 +135,8 @@ final class FairQueue {
         || !flow.requests.isEmpty()
         || !hasOperatorTokens(account, nowMicros)
         || !nodeBucket.hasTokens(rates.nodeRate(), nowMicros)
-        || (isSubmission && (isLinkBacklogged || !linkBucket.hasTokens(rates.linkRate(), nowMicros)))) {
+        || (isSubmission
+            && (isLinkBacklogged || !linkBucket.hasTokens(rates.linkRate(), nowMicros)))) {
       return false;
     }
     flow.finishTag = virtualTime;
@@ -186,15 +187,15 @@ final class FairQueue {
 
   /** Returns the cost that counts toward the fair share. */
   private double chargeLinks(long byteCount) {
-    double cost = RequestCost.estimateLinkCost(byteCount);
+    double cost = LinkRateController.estimateCost(byteCount);
     linkBucket.removeTokens(cost);
     usage.startedLinkCost += cost;
     return isLinkBacklogged ? cost : 0;
   }
 
   /**
-   * Cancels a debt once it is older than the feedback of the delay that it would cause. A delay below
-   * its target then shows that the cost was overestimated.
+   * Cancels a debt once it is older than the feedback of the delay that it would cause. A delay
+   * below its target then shows that the cost was overestimated.
    */
   void cancelDebts(boolean isNodeBelowTarget, boolean areLinksBelowTarget, long nowMicros) {
     long cutoffMicros = nowMicros - (long) (OperatorLimits.MAX_DEBT_SECONDS * 1e6);
@@ -235,7 +236,8 @@ final class FairQueue {
       }
     }
     isNodeBacklogged = findNextFlows(nowMicros) != null;
-    isLinkBacklogged = !submissionFlows.isEmpty() && !linkBucket.hasTokens(rates.linkRate(), nowMicros);
+    isLinkBacklogged =
+        !submissionFlows.isEmpty() && !linkBucket.hasTokens(rates.linkRate(), nowMicros);
     usage.isNodeLimited |= isNodeBacklogged;
     usage.isLinkLimited |= isLinkBacklogged;
     limitedFlows.forEach(this::scheduleFlow);
@@ -296,7 +298,8 @@ final class FairQueue {
     if (submissionFlows.isEmpty() || !linkBucket.hasTokens(rates.linkRate(), nowMicros)) {
       return readFlows.isEmpty() ? null : readFlows;
     }
-    return readFlows.isEmpty() || FLOW_ORDER.compare(submissionFlows.element(), readFlows.element()) <= 0
+    return readFlows.isEmpty()
+            || FLOW_ORDER.compare(submissionFlows.element(), readFlows.element()) <= 0
         ? submissionFlows
         : readFlows;
   }

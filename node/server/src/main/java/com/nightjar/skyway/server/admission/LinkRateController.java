@@ -1,8 +1,9 @@
 package com.nightjar.skyway.server.admission;
 
 /**
- * Limits the node's submissions to what its links to a majority carry. Unlike a thread's delay, their backlog is caused by this node's own
- * requests, so its target is fixed and the rate may fall much further.
+ * Limits the node's submissions to what its links to a majority carry. Unlike a thread's delay,
+ * their backlog is caused by this node's own requests, so its target is fixed and the rate may fall
+ * much further.
  */
 final class LinkRateController {
   private static final double TARGET_SECONDS = 0.15;
@@ -29,6 +30,11 @@ final class LinkRateController {
   private double backlogSeconds;
   private int limitedIntervalCount;
   private int unlimitedIntervalCount;
+
+  /** Returns a submission's use of the links, which is 1 for the body of a usual plan. */
+  static double estimateCost(long byteCount) {
+    return Math.max(0.25, byteCount / 1_000.0);
+  }
 
   double getRate() {
     return rate;
@@ -69,7 +75,8 @@ final class LinkRateController {
     if (usage.isLinkLimited && backlogSeconds >= TARGET_SECONDS / 2) {
       limitedIntervalCount = Math.min(limitedIntervalCount + 1, OVERLOAD_INTERVAL_COUNT);
     }
-    unlimitedIntervalCount = usage.isLinkLimited || backlogMicros > 0 ? 0 : unlimitedIntervalCount + 1;
+    unlimitedIntervalCount =
+        usage.isLinkLimited || backlogMicros > 0 ? 0 : unlimitedIntervalCount + 1;
     if (unlimitedIntervalCount == END_INTERVAL_COUNT) {
       rate = Rates.UNLIMITED;
       limitedIntervalCount = 0;

@@ -86,7 +86,8 @@ final class NodeRateController {
       congestedIntervalCount = 0;
       // The slope of a queue's delay is 1 - capacity / load.
       double slope =
-          (delaySeconds - onsetDelaySeconds) / ((START_INTERVAL_COUNT - 1) * Usage.INTERVAL_SECONDS);
+          (delaySeconds - onsetDelaySeconds)
+              / ((START_INTERVAL_COUNT - 1) * Usage.INTERVAL_SECONDS);
       if (slope >= 0) {
         rate = Math.max(MIN_RATE, meanRate * Math.max(0.5, 1 - slope));
       }
@@ -117,10 +118,15 @@ final class NodeRateController {
     double targetSeconds = getTargetSeconds(rate);
     if (!isOverloaded && usage.isNodeLimited && delaySeconds >= targetSeconds / 2) {
       isOverloaded =
-          ++limitedIntervalCount >= (isSurge ? SURGE_OVERLOAD_INTERVAL_COUNT : OVERLOAD_INTERVAL_COUNT);
+          ++limitedIntervalCount
+              >= (isSurge ? SURGE_OVERLOAD_INTERVAL_COUNT : OVERLOAD_INTERVAL_COUNT);
     }
     unlimitedIntervalCount =
-        usage.isNodeLimited || (isOverloaded && usage.hasDelayedRefusals) || delaySeconds > targetSeconds ? 0 : unlimitedIntervalCount + 1;
+        usage.isNodeLimited
+                || (isOverloaded && usage.hasDelayedRefusals)
+                || delaySeconds > targetSeconds
+            ? 0
+            : unlimitedIntervalCount + 1;
     if (unlimitedIntervalCount == END_INTERVAL_COUNT) {
       rate = Rates.UNLIMITED;
       limitedIntervalCount = 0;

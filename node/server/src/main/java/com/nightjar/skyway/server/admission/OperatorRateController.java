@@ -59,7 +59,8 @@ final class OperatorRateController {
     if (!usage.isOperatorLimited) {
       rate = INITIAL_RATE + (rate - INITIAL_RATE) * DECAY_FACTOR;
     } else if (utilization < LOW_UTILIZATION) {
-      rate = Math.min(rate * INCREASE_FACTOR, isBurst ? Math.max(rate, BURST_RATE) : Rates.UNLIMITED);
+      rate =
+          Math.min(rate * INCREASE_FACTOR, isBurst ? Math.max(rate, BURST_RATE) : Rates.UNLIMITED);
     } else if (utilization > HIGH_UTILIZATION) {
       rate *= DECREASE_FACTOR;
     }

@@ -44,11 +44,6 @@ public final class RequestCost {
     return BASE_COST + byteCount * COST_PER_BYTE;
   }
 
-  /** Returns a submission's use of the links, which is 1 for the body of a usual plan. */
-  static double estimateLinkCost(long byteCount) {
-    return Math.max(0.25, byteCount / 1_000.0);
-  }
-
   /** Returns the excess cost that is assumed for a body until it has been parsed. */
   static double estimateUnparsedExcess(int byteCount) {
     return Math.max(0, byteCount - MAX_INLINE_BYTES) * COST_PER_BUCKET / BYTES_PER_CELL;

@@ -72,7 +72,8 @@ final class RetryDetector {
 
   void recordSentRefusal(QueuedRequest request, long nowMicros) {
     refusals[computeIndex(request.fingerprint, FINGERPRINT_BITS)] =
-        ((long) request.fingerprint << Integer.SIZE) | Integer.toUnsignedLong((int) (nowMicros / 1_000));
+        ((long) request.fingerprint << Integer.SIZE)
+            | Integer.toUnsignedLong((int) (nowMicros / 1_000));
   }
 
   private static int computeIndex(long key, int bitCount) {

@@ -36,7 +36,9 @@ final class SurgeDetector {
     catchUpSeconds =
         Math.max(
             catchUpSeconds - elapsedSeconds,
-            gapSeconds < MIN_PAUSE_SECONDS ? 0 : Math.min(MAX_CATCH_UP_SECONDS, CATCH_UP_FACTOR * gapSeconds));
+            gapSeconds < MIN_PAUSE_SECONDS
+                ? 0
+                : Math.min(MAX_CATCH_UP_SECONDS, CATCH_UP_FACTOR * gapSeconds));
     recentRate += Math.min(1, elapsedSeconds / RECENT_SECONDS) * (rate - recentRate);
     usualRate += Math.min(1, elapsedSeconds / USUAL_SECONDS) * (rate - usualRate);
     activeSeconds = usualRate < MIN_RATE ? 0 : activeSeconds + elapsedSeconds;

@@ -34,7 +34,8 @@ public final class WriteSummary {
       summary.readFields(parser);
       return summary;
     } catch (IOException | RequestException _) {
-      return new WriteSummary(/* hasTarget= */ false, /* isEmergency= */ false).addRoute(Instant.MAX);
+      return new WriteSummary(/* hasTarget= */ false, /* isEmergency= */ false)
+          .addRoute(Instant.MAX);
     }
   }
 
@@ -49,7 +50,9 @@ public final class WriteSummary {
 
   /** An emergency of a caller without that scope is urgent too, but only gets its 403 sooner. */
   public boolean isUrgent(Instant now) {
-    return !hasRoute || isEmergency || (hasTarget && routeStart.isBefore(now.plus(MAX_AIRBORNE_LEAD)));
+    return !hasRoute
+        || isEmergency
+        || (hasTarget && routeStart.isBefore(now.plus(MAX_AIRBORNE_LEAD)));
   }
 
   private void readFields(JsonParser parser) throws IOException {

@@ -99,7 +99,13 @@ final class CallStarter {
                           ? call.get()
                           : services
                               .admission()
-                              .queueRequest(caller, content, executor, call, refusal -> CompletableFuture.failedFuture(refusal.toException())));
+                              .queueRequest(
+                                  caller,
+                                  content,
+                                  executor,
+                                  call,
+                                  refusal ->
+                                      CompletableFuture.failedFuture(refusal.toException())));
         };
     if (isInline) {
       return authenticateCaller().thenCompose(admitter);

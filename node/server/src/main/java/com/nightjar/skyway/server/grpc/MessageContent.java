@@ -2,9 +2,9 @@ package com.nightjar.skyway.server.grpc;
 
 import com.google.protobuf.Message;
 import com.google.protobuf.Timestamp;
-import com.nightjar.skyway.server.grpc.v1.SkywayProto;
 import com.nightjar.skyway.server.admission.RequestContent;
 import com.nightjar.skyway.server.admission.WriteSummary;
+import com.nightjar.skyway.server.grpc.v1.SkywayProto;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
@@ -23,7 +23,8 @@ record MessageContent(Message message, boolean isSubmission) implements RequestC
       case SkywayProto.SubmitRequest submit -> isUrgentPlan(submit.getPlan(), List.of());
       case SkywayProto.FlightRequest flight ->
           isSubmission
-              && isUrgentPlan(flight.getPlan(), listStart(flight.getCoordinates(), flight.getStart()));
+              && isUrgentPlan(
+                  flight.getPlan(), listStart(flight.getCoordinates(), flight.getStart()));
       case SkywayProto.AmendRequest amend ->
           isUrgentWrite(
               new WriteSummary(/* hasTarget= */ true, /* isEmergency= */ false),
@@ -50,7 +51,8 @@ record MessageContent(Message message, boolean isSubmission) implements RequestC
   @Override
   public int computeFingerprint() {
     // The session and the request id may differ between the attempts of a plan.
-    return (message instanceof SkywayProto.SubmitRequest submit ? submit.getPlan() : message).hashCode();
+    return (message instanceof SkywayProto.SubmitRequest submit ? submit.getPlan() : message)
+        .hashCode();
   }
 
   private static boolean isUrgentPlan(SkywayProto.Plan plan, List<Instant> coordinateStarts) {
@@ -61,8 +63,11 @@ record MessageContent(Message message, boolean isSubmission) implements RequestC
   }
 
   private static boolean isUrgentWrite(
-      WriteSummary summary, List<SkywayProto.Reservation> reservations, List<Instant> coordinateStarts) {
-    reservations.forEach(reservation -> summary.addRoute(toInstant(reservation.getWindow().getStart())));
+      WriteSummary summary,
+      List<SkywayProto.Reservation> reservations,
+      List<Instant> coordinateStarts) {
+    reservations.forEach(
+        reservation -> summary.addRoute(toInstant(reservation.getWindow().getStart())));
     coordinateStarts.forEach(summary::addRoute);
     return summary.isUrgent(Instant.now());
   }

@@ -60,11 +60,13 @@ record JsonContent(Request request) implements RequestContent {
   }
 
   private boolean mayBeUrgent() {
-    String text = new String(request.body().array(), 0, getByteCount(), StandardCharsets.ISO_8859_1);
+    String text =
+        new String(request.body().array(), 0, getByteCount(), StandardCharsets.ISO_8859_1);
     return text.contains("replaces") || text.contains("constraints") || text.contains("emergency");
   }
 
   private boolean isUrgentWrite(boolean isAmendment) {
-    return WriteSummary.readJson(request.body().array(), getByteCount(), isAmendment).isUrgent(Instant.now());
+    return WriteSummary.readJson(request.body().array(), getByteCount(), isAmendment)
+        .isUrgent(Instant.now());
   }
 }

@@ -4,17 +4,17 @@ import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.AppliedSet;
 import com.nightjar.skyway.api.ErrorAnswer;
 import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.server.admission.Refusal;
 import com.nightjar.skyway.server.request.UnknownPlanException;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import com.nightjar.skyway.server.admission.Refusal;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Stream;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +28,9 @@ record Response(
     ByteBuffer content,
     @Nullable BodyStream stream) {
   private static final Map<Refusal, Response> RESPONSE_BY_REFUSAL =
-      Stream.of(Refusal.values()).collect(Collectors.toMap(refusal -> refusal, refusal -> createError(refusal.toException())));
+      Stream.of(Refusal.values())
+          .collect(
+              Collectors.toMap(refusal -> refusal, refusal -> createError(refusal.toException())));
 
   /** A header whose name is in lower case. */
   record Header(CharSequence name, CharSequence value) {}
@@ -69,7 +71,8 @@ record Response(
   /** Shares the formatted error, because an overloaded node refuses most of its requests. */
   static Response createRefusal(Refusal refusal) {
     Response shared = Objects.requireNonNull(RESPONSE_BY_REFUSAL.get(refusal));
-    return new Response(shared.status, shared.contentType, shared.extraHeaders, shared.content.duplicate(), null);
+    return new Response(
+        shared.status, shared.contentType, shared.extraHeaders, shared.content.duplicate(), null);
   }
 
   /** Returns a copy with one more header. */

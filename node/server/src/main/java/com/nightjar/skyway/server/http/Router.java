@@ -4,6 +4,7 @@ import com.nightjar.skyway.api.ErrorAnswer;
 import com.nightjar.skyway.api.LayoutStep;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.server.admission.RequestContent;
 import com.nightjar.skyway.server.cluster.Lineage;
 import com.nightjar.skyway.server.feed.FeedCursor;
 import com.nightjar.skyway.server.limits.BufferBudget;
@@ -26,7 +27,6 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import com.nightjar.skyway.server.admission.RequestContent;
 import org.jspecify.annotations.Nullable;
 
 /** Finds a request's endpoint and caller, and turns failures into responses. It is thread-safe. */
@@ -307,7 +307,11 @@ final class Router {
         : services
             .admission()
             .queueRequest(
-                context.caller(), content, context.executor(), call, refusal -> CompletableFuture.completedFuture(Response.createRefusal(refusal)));
+                context.caller(),
+                content,
+                context.executor(),
+                call,
+                refusal -> CompletableFuture.completedFuture(Response.createRefusal(refusal)));
   }
 
   private static QueryStringDecoder decodeTarget(String uri) {

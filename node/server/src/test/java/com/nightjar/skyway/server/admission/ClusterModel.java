@@ -126,7 +126,12 @@ final class ClusterModel {
       }
       operation.attemptCount++;
       RequestContent content =
-          new TestContent(BODY_BYTES, /* isSubmission= */ true, operation.isUrgent, operation.homeNode, operation.index);
+          new TestContent(
+              BODY_BYTES,
+              /* isSubmission= */ true,
+              operation.isUrgent,
+              operation.homeNode,
+              operation.index);
       Attempt attempt = new Attempt(this, operation, content);
       if (policy.tryStartRequest(operation.operator, content, 1_000L * nowMillis)) {
         attempt.startRequest();
@@ -143,7 +148,8 @@ final class ClusterModel {
       if (1_000L * (nowMillis - measurementMillis) >= Usage.INTERVAL_MICROS) {
         measurementMillis = nowMillis;
         long groupDelayMicros = groupDelaysMicros.get(Math.max(0, nowMillis - REPORT_MILLIS));
-        policy.recordLoad(new NodeLoad(getDelayMicros(), groupDelayMicros, 0.5), 1_000L * nowMillis);
+        policy.recordLoad(
+            new NodeLoad(getDelayMicros(), groupDelayMicros, 0.5), 1_000L * nowMillis);
       }
       policy.pollRequests(1_000L * nowMillis);
     }
@@ -163,7 +169,8 @@ final class ClusterModel {
     @Override
     void startRequest() {
       operation.startMillis = nowMillis;
-      operation.attemptLatencyMillis = ROUND_TRIP_MILLIS + nowMillis - sendMillis + node.backlog / workPerMilli;
+      operation.attemptLatencyMillis =
+          ROUND_TRIP_MILLIS + nowMillis - sendMillis + node.backlog / workPerMilli;
       node.backlog += ACCEPTANCE_WORK;
       nodes.forEach(replica -> replica.backlog++);
     }
@@ -178,9 +185,13 @@ final class ClusterModel {
       if (operation.attemptCount == 1) {
         operation.firstRefusalDelayMillis = nowMillis - sendMillis;
       }
-      operation.maxRefusalDelayMillis = Math.max(operation.maxRefusalDelayMillis, nowMillis - sendMillis);
+      operation.maxRefusalDelayMillis =
+          Math.max(operation.maxRefusalDelayMillis, nowMillis - sendMillis);
       if (retryRule != RetryRule.NEVER) {
-        Node next = retryRule == RetryRule.AT_ONCE_AT_NEXT_NODE ? nodes.get((node.index + 1) % NODE_COUNT) : node;
+        Node next =
+            retryRule == RetryRule.AT_ONCE_AT_NEXT_NODE
+                ? nodes.get((node.index + 1) % NODE_COUNT)
+                : node;
         int delayMillis =
             retryRule == RetryRule.AFTER_RETRY_AFTER
                 ? (1_000 + random.nextInt(500)) << Math.min(operation.attemptCount - 1, 2)

@@ -12,7 +12,8 @@ import org.junit.jupiter.api.Test;
 final class LinkRateTest {
   private static final int BODY_BYTES = 1_000;
   private static final RequestContent FLIGHT = TestContent.createFlight(BODY_BYTES, 0);
-  private static final RequestContent READ = new TestContent(0, /* isSubmission= */ false, /* isUrgent= */ false, 0, 0);
+  private static final RequestContent READ =
+      new TestContent(0, /* isSubmission= */ false, /* isUrgent= */ false, 0, 0);
   private static final int FEEDBACK_MILLIS = 200;
 
   private final AdmissionPolicy policy = new AdmissionPolicy(512 << 20);

@@ -21,7 +21,11 @@ final class SurgeTest {
 
   @ParameterizedTest
   @CsvSource({
-    "NEVER, 20000", "NEVER, 100000", "AFTER_RETRY_AFTER, 30000", "AT_ONCE_AT_SAME_NODE, 30000", "AT_ONCE_AT_NEXT_NODE, 30000"
+    "NEVER, 20000",
+    "NEVER, 100000",
+    "AFTER_RETRY_AFTER, 30000",
+    "AT_ONCE_AT_SAME_NODE, 30000",
+    "AT_ONCE_AT_NEXT_NODE, 30000"
   })
   void decidesNearCapacityAndRecoversAfterThreeTimesTheCapacity(RetryRule rule, int capacity) {
     ClusterModel model = new ClusterModel(capacity, rule);
@@ -32,11 +36,25 @@ final class SurgeTest {
     List<Operation> all = model.operations;
     assertThat(all.stream().filter(operation -> isInSurge(operation.startMillis)).count())
         .isGreaterThan(9L * capacity);
-    assertThat(computePercentile(all, 99, operation -> isInSurge(operation.startMillis), operation -> operation.attemptLatencyMillis))
+    assertThat(
+            computePercentile(
+                all,
+                99,
+                operation -> isInSurge(operation.startMillis),
+                operation -> operation.attemptLatencyMillis))
         .isLessThan(300);
-    assertThat(computePercentile(all, 99, operation -> operation.firstRefusalDelayMillis >= 0, operation -> operation.firstRefusalDelayMillis))
+    assertThat(
+            computePercentile(
+                all,
+                99,
+                operation -> operation.firstRefusalDelayMillis >= 0,
+                operation -> operation.firstRefusalDelayMillis))
         .isLessThan(100);
-    assertThat(all.stream().filter(operation -> operation.isUrgent || operation.dueMillis > normalMillis).filter(operation -> operation.attemptCount > 1 || operation.startMillis < 0).count())
+    assertThat(
+            all.stream()
+                .filter(operation -> operation.isUrgent || operation.dueMillis > normalMillis)
+                .filter(operation -> operation.attemptCount > 1 || operation.startMillis < 0)
+                .count())
         .isZero();
   }
 
@@ -49,7 +67,8 @@ final class SurgeTest {
     model.pauseNodes(nodeCount, pauseMillis);
     model.runLoad(6_000, _ -> 0.6);
 
-    assertThat(model.operations.stream().filter(operation -> operation.startMillis < 0).count()).isZero();
+    assertThat(model.operations.stream().filter(operation -> operation.startMillis < 0).count())
+        .isZero();
   }
 
   private static boolean isInSurge(int millis) {
@@ -57,7 +76,10 @@ final class SurgeTest {
   }
 
   private static double computePercentile(
-      List<Operation> operations, int percentile, Predicate<Operation> filter, ToDoubleFunction<Operation> value) {
+      List<Operation> operations,
+      int percentile,
+      Predicate<Operation> filter,
+      ToDoubleFunction<Operation> value) {
     double[] values = operations.stream().filter(filter).mapToDouble(value).sorted().toArray();
     return values[values.length * percentile / 100];
   }

@@ -4,7 +4,8 @@ package com.nightjar.skyway.server.admission;
 record TestContent(int byteCount, boolean isSubmission, boolean isUrgent, int area, int fingerprint)
     implements RequestContent {
   static TestContent createFlight(int byteCount, int fingerprint) {
-    return new TestContent(byteCount, /* isSubmission= */ true, /* isUrgent= */ false, 0, fingerprint);
+    return new TestContent(
+        byteCount, /* isSubmission= */ true, /* isUrgent= */ false, 0, fingerprint);
   }
 
   @Override

@@ -14,7 +14,14 @@ import org.jspecify.annotations.Nullable;
 public record FilingDeadline(long unixMicros, Supplier<String> reason) {
   public static final FilingDeadline NONE = new FilingDeadline(Long.MAX_VALUE, () -> "");
 
+  /** The deadline of a plan that a node refuses if it is new. It bounds no attempt. */
+  public static final long REFUSAL_MICROS = 0;
+
   private static final long NANOS_PER_MICRO = 1000;
+
+  public static FilingDeadline createRefusal(String reason) {
+    return new FilingDeadline(REFUSAL_MICROS, () -> reason);
+  }
 
   /** Returns the deadline that the plan has if the plans that it replaces hold nothing. */
   public static FilingDeadline of(Plan plan) {
@@ -47,6 +54,10 @@ public record FilingDeadline(long unixMicros, Supplier<String> reason) {
                   PlanValidator.formatTime(startNanos),
                   FlightStarts.CLEARANCE_LEAD.toSeconds());
         });
+  }
+
+  public boolean isRefusal() {
+    return unixMicros == REFUSAL_MICROS;
   }
 
   public RequestException createError() {

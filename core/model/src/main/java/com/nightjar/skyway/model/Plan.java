@@ -233,6 +233,11 @@ public record Plan(
     return options.contingencyFor() != null;
   }
 
+  /** A flight, or its declared overstay, is private and needs scope plans. */
+  public boolean isFlight() {
+    return !reservations.isEmpty() || isContingency();
+  }
+
   /** Returns the smallest window around the reservations, or null if there is none. */
   public @Nullable Window findFlightWindow() {
     return findWindow(List.of());

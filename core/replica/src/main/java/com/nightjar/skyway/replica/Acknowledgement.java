@@ -41,6 +41,15 @@ public record Acknowledgement(
         List.of());
   }
 
+  public Acknowledgement withReplacement(@Nullable PlanId replacementId) {
+    return new Acknowledgement(
+        id, session, position, verdict, originalId, replacementId, otherOperatorFlights);
+  }
+
+  public Acknowledgement withOtherOperatorFlights(List<PlanId> flightIds) {
+    return new Acknowledgement(id, session, position, verdict, originalId, replacedBy, flightIds);
+  }
+
   public static Acknowledgement readFrom(BinaryReader reader) {
     return new Acknowledgement(
         PlanId.readFrom(reader),

@@ -1,13 +1,16 @@
 package com.nightjar.skyway.replica;
 
 import com.nightjar.skyway.model.Airspace;
-import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.FilingDeadline;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.ReplacementRights;
 import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.model.Zones;
 import java.util.List;
@@ -23,7 +26,6 @@ import org.jspecify.annotations.Nullable;
  * @param corridorCount that of the airspace which gave {@code zones}
  * @param session the request's session token, or {@link Positions#ORIGIN}
  * @param waitMillis how long to wait for the verdict before an acknowledgement alone is the answer
- * @param mayReplaceAnyPlan whether the plan may replace the plans of other operators
  * @param until the highest position that the plan may get. With {@link Positions#ORIGIN} nothing is
  *     saved: the answer is the stored verdict, the refusal that an attempt would get, or else an
  *     acknowledgement without a verdict
@@ -40,16 +42,19 @@ public record Submission(
     FilingDeadline deadline,
     int[] zones,
     int corridorCount,
+    boolean countsTowardZoneQuota,
     long session,
     long waitMillis,
-    boolean mayReplaceAnyPlan,
+    ReplacementRights rights,
     long until,
-    long authorizedVersion,
-    boolean mayReplaceConstraints) {
+    long authorizedVersion) {
   /** The request needs no authorization. */
   public static final long ANY_VERSION = Long.MAX_VALUE;
 
-  /** Derives the window and zones on the caller's thread, whose cache still holds the plan. */
+  /** In unit-triples and constrained cells. A smaller plan counts toward no quota of airspace. */
+  private static final long MAX_UNCOUNTED_SIZE = 1000;
+
+  /** Creates the submission of a caller that has every scope, perhaps except authority. */
   public static Submission create(
       Plan plan,
       EncodedPlan encodedPlan,
@@ -57,6 +62,24 @@ public record Submission(
       long session,
       long waitMillis,
       boolean mayReplaceAnyPlan) {
+    ReplacementRights rights =
+        mayReplaceAnyPlan
+            ? ReplacementRights.ALL
+            : new ReplacementRights(plan.operator(), true, true);
+    return create(
+        plan, encodedPlan, airspace, session, waitMillis, rights, Long.MAX_VALUE, ANY_VERSION);
+  }
+
+  /** Derives all that the checks need on the caller's thread, whose cache still holds the plan. */
+  public static Submission create(
+      Plan plan,
+      EncodedPlan encodedPlan,
+      Airspace airspace,
+      long session,
+      long waitMillis,
+      ReplacementRights rights,
+      long until,
+      long authorizedVersion) {
     return new Submission(
         encodedPlan,
         plan.operator(),
@@ -66,72 +89,30 @@ public record Submission(
         FilingDeadline.of(plan),
         Zones.listPlanZones(encodedPlan.id(), plan, List.of(), airspace),
         airspace.getCorridorCount(),
+        countsTowardZoneQuota(plan, airspace),
         session,
         waitMillis,
-        mayReplaceAnyPlan,
-        Long.MAX_VALUE,
-        ANY_VERSION,
-        /* mayReplaceConstraints= */ true);
-  }
-
-  public Submission withUntil(long newUntil) {
-    return withLimits(newUntil, authorizedVersion, mayReplaceConstraints);
+        rights,
+        until,
+        authorizedVersion);
   }
 
   public Submission withAuthorizedVersion(long version) {
-    return withLimits(until, version, mayReplaceConstraints);
-  }
-
-  public Submission withConstraintScope(boolean hasScope) {
-    return withLimits(until, authorizedVersion, hasScope);
-  }
-
-  /** Replacing a plan needs the scope that filing it does. */
-  public static boolean needsConstraintScope(DecidedPlan target) {
-    Plan plan = target.plan().decodePlan();
-    return !plan.constraints().isEmpty() && !plan.isContingency();
-  }
-
-  public Submission shortenWait(long elapsedMillis) {
-    return elapsedMillis == 0
-        ? this
-        : new Submission(
-            encodedPlan,
-            operator,
-            replaces,
-            options,
-            flightWindow,
-            deadline,
-            zones,
-            corridorCount,
-            session,
-            Math.max(0, waitMillis - elapsedMillis),
-            mayReplaceAnyPlan,
-            until,
-            authorizedVersion,
-            mayReplaceConstraints);
-  }
-
-  private Submission withLimits(long newUntil, long version, boolean hasConstraintScope) {
-    return newUntil == until
-            && version == authorizedVersion
-            && hasConstraintScope == mayReplaceConstraints
-        ? this
-        : new Submission(
-            encodedPlan,
-            operator,
-            replaces,
-            options,
-            flightWindow,
-            deadline,
-            zones,
-            corridorCount,
-            session,
-            waitMillis,
-            mayReplaceAnyPlan,
-            newUntil,
-            version,
-            hasConstraintScope);
+    return new Submission(
+        encodedPlan,
+        operator,
+        replaces,
+        options,
+        flightWindow,
+        deadline,
+        zones,
+        corridorCount,
+        countsTowardZoneQuota,
+        session,
+        waitMillis,
+        rights,
+        until,
+        version);
   }
 
   /**
@@ -148,7 +129,24 @@ public record Submission(
     } catch (RequestException _) {
       return null;
     }
-    return create(plan, encodedPlan, airspace, session, waitMillis, mayReplaceAnyPlan)
-        .withLimits(until, authorizedVersion, mayReplaceConstraints);
+    return create(
+        plan, encodedPlan, airspace, session, waitMillis, rights, until, authorizedVersion);
+  }
+
+  private static boolean countsTowardZoneQuota(Plan plan, Airspace airspace) {
+    long size = 0;
+    for (Reservation reservation : plan.reservations()) {
+      long slotCount =
+          airspace.getEndSlot(reservation.window()) - airspace.getStartSlot(reservation.window());
+      size +=
+          slotCount
+              * reservation.cells().size()
+              * Long.bitCount(reservation.layerMask())
+              * plan.units();
+    }
+    for (Constraint constraint : plan.constraints()) {
+      size += constraint instanceof Constraint.CellConstraint area ? area.cells().size() : 0;
+    }
+    return size > MAX_UNCOUNTED_SIZE && !plan.isEmergency();
   }
 }

@@ -17,7 +17,6 @@ import com.nightjar.skyway.replica.ReadResult;
 import com.nightjar.skyway.replica.ReplicaConfig;
 import com.nightjar.skyway.replica.ResponseHandler;
 import com.nightjar.skyway.replica.ResponseHandlers;
-import com.nightjar.skyway.replica.Submission;
 import com.nightjar.skyway.replica.WorkerLayout;
 import com.nightjar.skyway.replica.message.NodeEnvironment;
 import com.nightjar.skyway.replica.message.PartitionRequest;
@@ -42,8 +41,8 @@ public final class Coordinator implements PartitionService {
   private final PartitionService ownPartitions;
   private final RemoteCalls remoteCalls;
   private final PeerProbes peerProbes;
-  private final SubmissionChecker checker;
-  private final PlanRouter planRouter;
+  private final DryRunChecker dryRuns;
+  private final FilingPipeline filings;
   private final QueryRouter queryRouter;
 
   /** Creates the coordinator of {@code worker}, whose own partitions are {@code ownPartitions}. */
@@ -64,22 +63,15 @@ public final class Coordinator implements PartitionService {
     peerProbes = directory.getPeerProbes();
     airspace = config.airspace();
     resources = new WorkerResources(registry::getMonotonicMicros, environment::reportDefect);
-    checker = new SubmissionChecker(config, registry, this, resources);
-    planRouter = new PlanRouter(config, registry, this, checker, resources);
+    dryRuns = new DryRunChecker(config, registry, this, resources);
+    filings = new FilingPipeline(config, registry, this, resources);
     queryRouter = new QueryRouter(config, registry, this, resources);
   }
 
   public void submitPlan(WorkerMessage.SubmitPlan request) {
-    if (refuseIfOverloaded(request.handler())) {
-      return;
+    if (!refuseIfOverloaded(request.handler())) {
+      filings.submitPlan(request.submission(), request.handler());
     }
-    Submission submission = request.submission();
-    planRouter.submitPlan(
-        submission,
-        submission.mayReplaceAnyPlan()
-            ? request.handler()
-            : new CoreInspector(
-                shardMap, this, resources, submission.operator(), request.handler()));
   }
 
   public <T> void runQuery(WorkerMessage.RunQuery<T> request) {
@@ -133,7 +125,7 @@ public final class Coordinator implements PartitionService {
     if (request.query() instanceof Query.DryRun dryRun) {
       @SuppressWarnings("unchecked") // A dry run is a Query<Verdict>.
       var handler = (ResponseHandler<ReadResult<Verdict>>) (ResponseHandler<?>) request.handler();
-      checker.checkDryRun(
+      dryRuns.checkDryRun(
           dryRun,
           request.bound().position(),
           runQuery,

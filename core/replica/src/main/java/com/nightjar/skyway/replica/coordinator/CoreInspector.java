@@ -7,7 +7,6 @@ import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanRecord;
 import com.nightjar.skyway.model.PlanState;
 import com.nightjar.skyway.model.Positions;
-import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.replica.Acknowledgement;
 import com.nightjar.skyway.replica.PlanFilter;
@@ -20,32 +19,21 @@ import com.nightjar.skyway.replica.message.PartitionRequest;
 import java.util.List;
 import java.util.Optional;
 
-/**
- * Adds {@link Acknowledgement#otherOperatorFlights} to an exclusion. The members are usually in the
- * plan's own partition, so this takes no further step of the worker.
- */
-final class CoreInspector implements ResponseHandler<Acknowledgement> {
+/** Adds {@link Acknowledgement#otherOperatorFlights} to an exclusion, by reading its core. */
+final class CoreInspector {
   private final ShardMap shardMap;
   private final PartitionService calls;
   private final WorkerResources resources;
-  private final String operator;
-  private final ResponseHandler<Acknowledgement> handler;
 
-  CoreInspector(
-      ShardMap shardMap,
-      PartitionService calls,
-      WorkerResources resources,
-      String operator,
-      ResponseHandler<Acknowledgement> handler) {
+  CoreInspector(ShardMap shardMap, PartitionService calls, WorkerResources resources) {
     this.shardMap = shardMap;
     this.calls = calls;
     this.resources = resources;
-    this.operator = operator;
-    this.handler = handler;
   }
 
-  @Override
-  public void onResult(Acknowledgement answer) {
+  /** Completes the {@code answer} for a plan of {@code operator}. */
+  void inspectCore(
+      Acknowledgement answer, String operator, ResponseHandler<Acknowledgement> handler) {
     Conflict conflict = answer.verdict() == null ? null : answer.verdict().conflict();
     if (conflict == null || conflict.core().isEmpty()) {
       handler.onResult(answer);
@@ -55,13 +43,7 @@ final class CoreInspector implements ResponseHandler<Acknowledgement> {
         ResponseHandlers.createHandler(
             members ->
                 handler.onResult(
-                    new Acknowledgement(
-                        answer.id(),
-                        answer.session(),
-                        answer.position(),
-                        answer.verdict(),
-                        answer.originalId(),
-                        null,
+                    answer.withOtherOperatorFlights(
                         members.stream().flatMap(Optional::stream).toList())),
             // The plan is saved, so a failed read must not be reported as a refusal.
             _ ->
@@ -70,22 +52,19 @@ final class CoreInspector implements ResponseHandler<Acknowledgement> {
     new BatchedLookup<PlanId, Optional<PlanId>>(
             resources.tasks(),
             conflict.core(),
-            (id, memberHandler) -> readMember(id, ReadBound.NONE, answer.position(), memberHandler),
+            (id, memberHandler) ->
+                readMember(id, operator, ReadBound.NONE, answer.position(), memberHandler),
             coreHandler)
         .startNextBatch();
   }
 
-  @Override
-  public void onError(RequestException error) {
-    handler.onError(error);
-  }
-
   /**
-   * Yields {@code id} if that may be a rival's flight. Waits for {@code excludedPosition} only if
-   * the member's home partition has not decided it yet.
+   * Yields {@code id} if that may be another operator's flight. Waits for {@code excludedPosition}
+   * only if the member's home partition has not decided it yet.
    */
   private void readMember(
       PlanId id,
+      String operator,
       ReadBound bound,
       long excludedPosition,
       ResponseHandler<Optional<PlanId>> memberHandler) {
@@ -97,14 +76,18 @@ final class CoreInspector implements ResponseHandler<Acknowledgement> {
                 resources
                     .guard()
                     .runComputation(
-                        () -> Optional.of(id).filter(_ -> isRivalFlight(member)),
+                        () -> Optional.of(id).filter(_ -> isOtherOperatorFlight(member, operator)),
                         memberHandler::onResult,
                         memberHandler);
               } else if (result.through() < excludedPosition) {
                 readMember(
-                    id, ReadBound.ofSession(excludedPosition), excludedPosition, memberHandler);
+                    id,
+                    operator,
+                    ReadBound.ofSession(excludedPosition),
+                    excludedPosition,
+                    memberHandler);
               } else {
-                readArchivedMember(id, memberHandler);
+                readArchivedMember(id, operator, memberHandler);
               }
             },
             memberHandler::onError);
@@ -118,7 +101,8 @@ final class CoreInspector implements ResponseHandler<Acknowledgement> {
     }
   }
 
-  private void readArchivedMember(PlanId id, ResponseHandler<Optional<PlanId>> memberHandler) {
+  private void readArchivedMember(
+      PlanId id, String operator, ResponseHandler<Optional<PlanId>> memberHandler) {
     Query.Listing listing =
         new Query.Listing(
             new PlanFilter.WithStubs(List.of(id)), Positions.ORIGIN, Long.MAX_VALUE, 1);
@@ -132,13 +116,12 @@ final class CoreInspector implements ResponseHandler<Acknowledgement> {
                         .filter(_ ->
                             result.value().records().stream()
                                 .map(PlanRecord::decided)
-                                .allMatch(this::isRivalFlight))),
+                                .allMatch(member -> isOtherOperatorFlight(member, operator)))),
             memberHandler::onError));
   }
 
-  private boolean isRivalFlight(DecidedPlan member) {
+  private static boolean isOtherOperatorFlight(DecidedPlan member, String operator) {
     Plan plan = member.plan().decodePlan();
-    return !plan.operator().equals(operator)
-        && (!plan.reservations().isEmpty() || plan.isContingency());
+    return plan.isFlight() && !plan.operator().equals(operator);
   }
 }

@@ -13,6 +13,7 @@ import com.nightjar.skyway.model.Contingencies;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Evidence;
+import com.nightjar.skyway.model.FilingDeadline;
 import com.nightjar.skyway.model.OccupancyEntry;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
@@ -307,7 +308,7 @@ final class CoordinatorTest implements NodeEnvironment, PartitionService {
         7);
     runSteps(1, 0);
 
-    assertThat(expiryMicros).isEqualTo(SubmissionChecker.REFUSAL_MICROS);
+    assertThat(expiryMicros).isEqualTo(FilingDeadline.REFUSAL_MICROS);
   }
 
   @Test

@@ -170,15 +170,14 @@ public final class PlanService {
     Airspace current = airspace.get();
     Submission submission =
         Submission.create(
-                plan,
-                encoded,
-                current,
-                context.session(),
-                context.getRemainingMillis(Math.min(waitMillis, MAX_WAIT_MILLIS)),
-                context.caller().isAuthority())
-            .withUntil(until)
-            .withAuthorizedVersion(version)
-            .withConstraintScope(context.caller().mayReplaceConstraints());
+            plan,
+            encoded,
+            current,
+            context.session(),
+            context.getRemainingMillis(Math.min(waitMillis, MAX_WAIT_MILLIS)),
+            context.caller().getReplacementRights(),
+            until,
+            version);
     Caller caller = context.caller();
     admission.chargeCaller(
         caller,
@@ -411,24 +410,9 @@ public final class PlanService {
     if (plan.options().change() instanceof ConfigurationChange(long _, RuleEdit edit)) {
       return configurations.requireKnownStart(context, plan, id, edit);
     }
-    if (needsSuspensionCheck(plan)) {
-      return new SuspensionCheck(replica, context, airspace.get(), plan)
-          .checkPlan()
-          .thenCompose(_ -> authorizeTargets(context, plan));
-    }
-    if (context.caller().mayManageFlights() || context.caller().isAuthority()) {
-      return null;
-    }
-    // The replica checks only the owner of each target, not whether it is a flight. The targets of
-    // a decided plan may be archived or lost.
-    return replica.getArchivedRange().isEmpty() && !salvage.mayLackTargets()
-        ? authorizeTargets(context, plan)
-        : replica
-            .readDecidedPlans(context, List.of(id), ReadBound.NONE)
-            .thenCompose(decided ->
-                decided.isEmpty()
-                    ? authorizeTargets(context, plan)
-                    : CompletableFuture.completedFuture(List.<DecidedPlan>of()));
+    return needsSuspensionCheck(plan)
+        ? new SuspensionCheck(replica, context, airspace.get(), plan).checkPlan()
+        : null;
   }
 
   private boolean needsSuspensionCheck(Plan plan) {

@@ -49,7 +49,7 @@ public final class Disclosure {
   }
 
   public static boolean isIdVisible(Caller caller, DecidedPlan plan) {
-    return caller.mayRead(plan) || !Caller.isFlight(plan.plan().decodePlan());
+    return caller.mayRead(plan) || !plan.plan().decodePlan().isFlight();
   }
 
   /** Returns the verdict with {@link PlanId#REDACTED} for each core member that is not visible. */
@@ -179,7 +179,7 @@ public final class Disclosure {
 
   private EncodedPlan encodePublicPart(EncodedPlan encoded) {
     Plan plan = encoded.decodePlan();
-    boolean isFlight = Caller.isFlight(plan);
+    boolean isFlight = plan.isFlight();
     Plan publicPart =
         new Plan(
             isFlight ? PlanId.REDACTED.toString() : plan.operator(),

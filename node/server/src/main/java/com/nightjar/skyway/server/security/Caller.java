@@ -4,10 +4,11 @@ import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
+import com.nightjar.skyway.model.ReplacementRights;
 import com.nightjar.skyway.model.RequestException;
-import com.nightjar.skyway.replica.Submission;
 import java.time.Instant;
 import java.util.EnumSet;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -122,17 +123,16 @@ public record Caller(
   }
 
   public void authorizeReplacing(DecidedPlan target) {
-    if (!isAuthority() && !mayManage(target)) {
-      throw createAccessRefusal(target);
-    }
-    requireScope(
-        mayReplaceConstraints() || !Submission.needsConstraintScope(target),
-        Scope.CONSTRAINTS,
-        "replacing constraints");
+    getReplacementRights().authorizeTarget(target.plan());
   }
 
-  public boolean mayReplaceConstraints() {
-    return isAuthority() || scopes.contains(Scope.CONSTRAINTS);
+  public ReplacementRights getReplacementRights() {
+    return isAuthority()
+        ? ReplacementRights.ALL
+        : new ReplacementRights(
+            Objects.requireNonNull(operator),
+            mayManageFlights(),
+            scopes.contains(Scope.CONSTRAINTS));
   }
 
   public void authorizeLayoutChange() {
@@ -160,12 +160,7 @@ public record Caller(
   private boolean mayManage(DecidedPlan plan) {
     return mayOwnPlans()
         && isOwner(plan)
-        && (mayManageFlights() || !isFlight(plan.plan().decodePlan()));
-  }
-
-  /** A flight, or its declared overstay, is private and needs scope plans. */
-  public static boolean isFlight(Plan plan) {
-    return !plan.reservations().isEmpty() || plan.isContingency();
+        && (mayManageFlights() || !plan.plan().decodePlan().isFlight());
   }
 
   private RequestException createAccessRefusal(DecidedPlan plan) {

@@ -340,14 +340,7 @@ public final class SerialReplica implements ReplicaService, AutoCloseable {
       if (!planById.containsKey(target)) {
         throw new RequestException(ErrorCode.NOT_FOUND, "unknown target");
       }
-      if (!submission.mayReplaceAnyPlan()
-          && !getHeader(planById.get(target)).operator().equals(submission.operator())) {
-        throw new RequestException(ErrorCode.FORBIDDEN, "the target belongs to another operator");
-      }
-      if (!submission.mayReplaceConstraints()
-          && Submission.needsConstraintScope(planById.get(target))) {
-        throw new RequestException(ErrorCode.FORBIDDEN, "the target needs scope constraints");
-      }
+      submission.rights().authorizeTarget(planById.get(target).plan());
     }
     DecidedPlan decided = planById.get(plan.id());
     if (decided == null) {

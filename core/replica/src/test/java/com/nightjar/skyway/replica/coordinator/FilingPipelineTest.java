@@ -36,7 +36,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** The home partition's clock has passed the end of a flight, and the router's has not. */
-final class PlanRouterTest implements PartitionService {
+final class FilingPipelineTest implements PartitionService {
   private static final long START_SECONDS = 1_799_258_400;
   private static final long ROUTER_MICROS = START_SECONDS * 1_000_000;
   private static final long PARTITION_MICROS = ROUTER_MICROS + 900_000_000;
@@ -106,12 +106,7 @@ final class PlanRouterTest implements PartitionService {
             defect -> {
               throw defect;
             });
-    new PlanRouter(
-            config,
-            registry,
-            this,
-            new SubmissionChecker(config, registry, this, resources),
-            resources)
+    new FilingPipeline(config, registry, this, resources)
         .submitPlan(
             Submission.create(
                 plan, PlanCodec.encodePlan(plan, airspace), airspace, Positions.ORIGIN, 0, false),

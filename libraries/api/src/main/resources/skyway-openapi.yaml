@@ -301,6 +301,24 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/FlightAnswer"}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/flights/batch:
+    post:
+      operationId: submitFlights
+      summary: Files up to 256 flights, each as its own request would be.
+      parameters:
+        - $ref: "#/components/parameters/Session"
+        - $ref: "#/components/parameters/Resent"
+        - {name: wait_ms, in: query, schema: {type: integer, minimum: 0, default: 10000}}
+        - {name: max_delay_seconds, in: query, description: Excludes wait_ms., schema: {type: integer, minimum: 0}}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/FlightBatchRequest"}}}
+      responses:
+        "200":
+          description: A result for each flight, in their order.
+          content: {application/json: {schema: {$ref: "#/components/schemas/FlightBatchAnswer"}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/flights/convert:
     post:
       operationId: convertFlight
@@ -1002,6 +1020,8 @@ components:
         end: {$ref: "#/components/schemas/Time"}
         altitude_m: {type: number}
         speed_mps: {type: number}
+        climb_mps: {type: number}
+        descent_mps: {type: number}
         ground_elevation_m: {type: number}
         horizontal_margin_m: {type: number}
         vertical_margin_m: {type: number}
@@ -1016,6 +1036,8 @@ components:
         end: {$ref: "#/components/schemas/Time"}
         altitude_m: {type: number}
         speed_mps: {type: number}
+        climb_mps: {type: number}
+        descent_mps: {type: number}
         ground_elevation_m: {type: number}
         horizontal_margin_m: {type: number}
         vertical_margin_m: {type: number}
@@ -1029,6 +1051,20 @@ components:
         verdict: {$ref: "#/components/schemas/SubmitAnswer"}
         plan: {$ref: "#/components/schemas/Plan"}
         warnings: {type: array, items: {type: string}}
+    FlightBatchRequest:
+      type: object
+      required: [flights]
+      properties:
+        flights: {type: array, minItems: 1, maxItems: 256, items: {$ref: "#/components/schemas/FlightRequest"}}
+    FlightBatchAnswer:
+      type: object
+      required: [results]
+      properties:
+        results: {type: array, items: {$ref: "#/components/schemas/FlightResult"}}
+    FlightResult:
+      oneOf:
+        - $ref: "#/components/schemas/FlightAnswer"
+        - $ref: "#/components/schemas/ErrorAnswer"
     Alternative:
       type: object
       required: [delay_seconds, layer_offset, plan]

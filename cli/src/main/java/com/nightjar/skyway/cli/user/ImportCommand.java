@@ -14,6 +14,7 @@ import com.nightjar.skyway.importer.ImportOptions;
 import com.nightjar.skyway.importer.Importer;
 import com.nightjar.skyway.importer.Margins;
 import com.nightjar.skyway.importer.MissionOptions;
+import com.nightjar.skyway.importer.VerticalSpeeds;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.AirspaceConfig;
 import com.nightjar.skyway.model.Noise;
@@ -92,6 +93,18 @@ public final class ImportCommand implements Callable<Integer> {
 
   @Option(names = "--speed-mps", paramLabel = "V", description = "The ground speed of routes.")
   private @Nullable Double speedMetersPerSecond;
+
+  @Option(
+      names = "--climb-mps",
+      paramLabel = "V",
+      description = "The lowest rate of climb. Default: ${DEFAULT-VALUE}.")
+  private double climbMetersPerSecond = VerticalSpeeds.DEFAULT.climb();
+
+  @Option(
+      names = "--descent-mps",
+      paramLabel = "V",
+      description = "The lowest rate of descent, landing included. Default: ${DEFAULT-VALUE}.")
+  private double descentMetersPerSecond = VerticalSpeeds.DEFAULT.descent();
 
   @Option(
       names = "--ground-elevation-m",
@@ -204,7 +217,8 @@ public final class ImportCommand implements Callable<Integer> {
                 ignoredAttributes,
                 groundVariationMeters,
                 new MissionOptions(takeOffPoint, finishAction, airframe),
-                startsInAir),
+                startsInAir,
+                new VerticalSpeeds(climbMetersPerSecond, descentMetersPerSecond)),
             Instant.now());
     List<Plan> plans;
     try (InputStream input = InputFiles.openFile(file)) {

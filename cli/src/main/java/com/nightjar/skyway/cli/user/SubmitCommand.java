@@ -29,6 +29,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -131,9 +132,20 @@ public final class SubmitCommand implements Callable<Integer> {
     int worstRank = 0;
     boolean hasExclusion = false;
     do {
-      while (!unsentPlans.isEmpty() && reports.size() < concurrency && !isStopped.get()) {
-        Plan plan = unsentPlans.remove();
-        reports.add(client.callAsync(() -> processPlan(client, plan, isStopped)));
+      if (maxDelaySeconds == null) {
+        while (!unsentPlans.isEmpty() && reports.size() < concurrency && !isStopped.get()) {
+          Plan plan = unsentPlans.remove();
+          reports.add(
+              client.callAsync(
+                  () -> reportOutcome(plan, () -> processPlan(client, plan), isStopped)));
+        }
+      } else if (reports.isEmpty()) {
+        List<Plan> batch = unsentPlans.stream().limit(concurrency).toList();
+        for (var flight : client.submitFlights(batch, Duration.ofSeconds(maxDelaySeconds))) {
+          reports.add(
+              CompletableFuture.completedFuture(
+                  reportOutcome(unsentPlans.remove(), () -> createDelayReport(flight), isStopped)));
+        }
       }
       Report report = reports.remove().join();
       output.printAnswer(report.json(), report.lines());
@@ -152,23 +164,24 @@ public final class SubmitCommand implements Callable<Integer> {
     return EXIT_CODE_ORDER.get(worstRank);
   }
 
-  private Report processPlan(SkywayClient client, Plan plan, AtomicBoolean isStopped) {
+  private Report processPlan(SkywayClient client, Plan plan) {
+    if (isDryRun) {
+      Plan checked = isPreempting ? new Preemption(client, plan).choosePlan() : plan;
+      CheckAnswer answer = client.checkPlan(checked);
+      return createReport(checked, answer, answer.id(), answer.status(), answer.conflict());
+    }
+    Preemption.Result result =
+        isPreempting
+            ? new Preemption(client, plan).submitFlight()
+            : new Preemption.Result(plan, client.submitPlan(plan));
+    SubmitAnswer answer = result.answer();
+    return createReport(result.plan(), answer, answer.id(), answer.status(), answer.conflict());
+  }
 
+  private static Report reportOutcome(
+      Plan plan, Supplier<Report> outcome, AtomicBoolean isStopped) {
     try {
-      if (isDryRun) {
-        Plan checked = isPreempting ? new Preemption(client, plan).choosePlan() : plan;
-        CheckAnswer answer = client.checkPlan(checked);
-        return createReport(checked, answer, answer.id(), answer.status(), answer.conflict());
-      }
-      if (maxDelaySeconds != null) {
-        return createDelayReport(client.submitFlight(plan, Duration.ofSeconds(maxDelaySeconds)));
-      }
-      Preemption.Result result =
-          isPreempting
-              ? new Preemption(client, plan).submitFlight()
-              : new Preemption.Result(plan, client.submitPlan(plan));
-      SubmitAnswer answer = result.answer();
-      return createReport(result.plan(), answer, answer.id(), answer.status(), answer.conflict());
+      return outcome.get();
     } catch (InactivePlanException error) {
       return new Report(
           createJson(plan, error.getAnswerJson()),
@@ -197,7 +210,12 @@ public final class SubmitCommand implements Callable<Integer> {
     }
   }
 
-  private Report createDelayReport(FlightAnswer flight) {
+  private Report createDelayReport(CompletableFuture<FlightAnswer> outcome) {
+    if (outcome.isCompletedExceptionally()
+        && outcome.exceptionNow() instanceof RuntimeException error) {
+      throw error;
+    }
+    FlightAnswer flight = outcome.join();
     SubmitAnswer answer = Objects.requireNonNull(flight.verdict());
     Report report =
         createReport(flight.plan(), answer, answer.id(), answer.status(), answer.conflict());

@@ -19,4 +19,18 @@ public record FlightCoordinates(
     @Nullable Instant end,
     @Nullable Double altitudeM,
     @Nullable Double speedMps,
-    @Nullable Double groundElevationM) {}
+    @Nullable Double groundElevationM,
+    @Nullable Double climbMps,
+    @Nullable Double descentMps) {
+  /** Creates a flight with the default rates of climb and descent. */
+  public FlightCoordinates(
+      Plan plan,
+      JsonNode coordinates,
+      @Nullable Instant start,
+      @Nullable Instant end,
+      @Nullable Double altitudeM,
+      @Nullable Double speedMps,
+      @Nullable Double groundElevationM) {
+    this(plan, coordinates, start, end, altitudeM, speedMps, groundElevationM, null, null);
+  }
+}

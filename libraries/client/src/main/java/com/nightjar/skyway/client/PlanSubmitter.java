@@ -2,7 +2,9 @@ package com.nightjar.skyway.client;
 
 import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.Consistency;
+import com.nightjar.skyway.api.ErrorAnswer;
 import com.nightjar.skyway.api.FlightAnswer;
+import com.nightjar.skyway.api.FlightBatchAnswer;
 import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.PlanWriter;
@@ -11,11 +13,16 @@ import com.nightjar.skyway.model.AmendRequest;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.RequestException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -59,20 +66,117 @@ final class PlanSubmitter implements AutoCloseable {
   FlightAnswer submitFlight(Plan flight, Duration maxDelay) {
     long deadlineNanos = acquirePermit();
     try {
-      FlightAnswer answer =
-          caller.sendWrite(
-              caller.computePlanId(flight),
-              ApiRequest.createTarget("/v1/flights", "max_delay_seconds", maxDelay.toSeconds()),
-              AnswerJson.formatAnswer(Map.of("plan", flight)),
-              FlightAnswer.class,
-              deadlineNanos);
-      SubmitAnswer verdict = Objects.requireNonNull(answer.verdict());
-      session.advanceToken(verdict.session());
-      requireUnreplaced(flight, verdict);
-      return answer;
+      return sendFlight(flight, maxDelay, deadlineNanos);
     } finally {
       inFlightPermits.release();
     }
+  }
+
+  List<CompletableFuture<FlightAnswer>> submitFlights(List<Plan> flights, Duration maxDelay) {
+    List<CompletableFuture<FlightAnswer>> outcomes = new ArrayList<>();
+    while (outcomes.size() < flights.size()) {
+      List<Plan> batch = selectBatch(flights.subList(outcomes.size(), flights.size()));
+      try {
+        outcomes.addAll(sendBatch(batch, maxDelay));
+      } catch (RequestException error) {
+        batch.forEach(_ -> outcomes.add(CompletableFuture.failedFuture(error)));
+      }
+    }
+    return outcomes;
+  }
+
+  /** Returns the first flights, as many as one request can take. An invalid one is alone. */
+  private List<Plan> selectBatch(List<Plan> flights) {
+    Set<String> references = new HashSet<>();
+    long byteCount = 0;
+    for (Plan flight : flights) {
+      try {
+        PlanId _ = caller.computePlanId(flight);
+      } catch (RequestException _) {
+        break;
+      }
+      byteCount += formatBatch(List.of(flight)).length;
+      if (byteCount > PlanValidator.MAX_REQUEST_BYTES
+          || references.size() == FlightBatchAnswer.MAX_FLIGHT_COUNT
+          || !references.add(flight.reference())) {
+        break;
+      }
+    }
+    return flights.subList(0, Math.max(1, references.size()));
+  }
+
+  private static byte[] formatBatch(List<Plan> flights) {
+    return AnswerJson.formatAnswer(
+        Map.of("flights", flights.stream().map(flight -> Map.of("plan", flight)).toList()));
+  }
+
+  private List<CompletableFuture<FlightAnswer>> sendBatch(List<Plan> flights, Duration maxDelay) {
+    long deadlineNanos = acquirePermit();
+    try {
+      List<FlightBatchAnswer.Result> results =
+          caller
+              .sendWrite(
+                  caller.computePlanId(flights.getFirst()),
+                  ApiRequest.createTarget(
+                      "/v1/flights/batch", "max_delay_seconds", maxDelay.toSeconds()),
+                  formatBatch(flights),
+                  FlightBatchAnswer.class,
+                  deadlineNanos)
+              .results();
+      List<CompletableFuture<FlightAnswer>> outcomes = new ArrayList<>();
+      for (Plan flight : flights) {
+        FlightBatchAnswer.Result result = results.get(outcomes.size());
+        outcomes.add(
+            CompletableFuture.supplyAsync(
+                () -> finishFlight(flight, result, maxDelay, deadlineNanos),
+                Thread::startVirtualThread));
+      }
+      outcomes.forEach(outcome -> outcome.handle((_, _) -> true).join());
+      return outcomes;
+    } finally {
+      inFlightPermits.release();
+    }
+  }
+
+  /**
+   * Resends a flight alone after a transient failure. An earlier attempt of its batch may have
+   * saved it, so a further failure leaves its outcome unknown.
+   */
+  private FlightAnswer finishFlight(
+      Plan flight, FlightBatchAnswer.Result result, Duration maxDelay, long deadlineNanos) {
+    if (!(result.error() instanceof ErrorAnswer.Detail error)) {
+      return acceptFlight(Objects.requireNonNull(result.flight()));
+    }
+    for (ErrorCode code : ErrorCode.values()) {
+      if (code.getApiName().equals(error.code())
+          && code.getHttpStatus() < ErrorCode.OVERLOADED.getHttpStatus()) {
+        throw new RequestException(code, error.message());
+      }
+    }
+    try {
+      return sendFlight(flight, maxDelay, deadlineNanos);
+    } catch (RequestException failure) {
+      throw new RequestException(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "the flight may have been saved; send it again (%s)".formatted(failure.getMessage()));
+    }
+  }
+
+  private FlightAnswer sendFlight(Plan flight, Duration maxDelay, long deadlineNanos) {
+    return acceptFlight(
+        caller.sendWrite(
+            caller.computePlanId(flight),
+            ApiRequest.createTarget("/v1/flights", "max_delay_seconds", maxDelay.toSeconds()),
+            AnswerJson.formatAnswer(Map.of("plan", flight)),
+            FlightAnswer.class,
+            deadlineNanos));
+  }
+
+  private FlightAnswer acceptFlight(FlightAnswer answer) {
+    SubmitAnswer verdict = Objects.requireNonNull(answer.verdict());
+    session.advanceToken(verdict.session());
+    requireUnreplaced(answer.plan(), verdict);
+    return answer;
   }
 
   SubmitAnswer amendPlan(PlanId id, AmendRequest request) {

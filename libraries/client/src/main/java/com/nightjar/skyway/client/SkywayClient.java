@@ -143,6 +143,15 @@ public final class SkywayClient implements AutoCloseable {
   }
 
   /**
+   * Files any number of flights in as few requests as hold them. Each returned future is complete,
+   * with what {@link #submitFlight} would return or throw for that flight.
+   */
+  public List<CompletableFuture<FlightAnswer>> submitFlights(
+      List<Plan> flights, Duration maxDelay) {
+    return submitter.submitFlights(flights, maxDelay);
+  }
+
+  /**
    * Files a plan with one freeze, or extends the equal one of an earlier call, and returns the
    * closure's plan. That is inactive only if it was cancelled during this call.
    */

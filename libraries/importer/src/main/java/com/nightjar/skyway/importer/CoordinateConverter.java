@@ -56,7 +56,7 @@ public final class CoordinateConverter {
                     AreaRole.RESERVATION,
                     options.margins(),
                     options.ignoredAttributes())
-                .withStartInAir(options.startsInAir()),
+                .withClimb(options.startsInAir(), options.verticalSpeeds()),
             PlanSize.MAX_RESERVED_CELL_COUNT);
     try {
       List<Feature> features = FeatureReader.readJsonFeatures(new JsonField("", document), context);

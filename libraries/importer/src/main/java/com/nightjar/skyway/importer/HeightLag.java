@@ -9,8 +9,7 @@ final class HeightLag {
   private double aboveMeters;
 
   /** Returns the tolerance of a leg that climbs {@code climbMeters} in at least {@code seconds}. */
-  Waypoint.HeightTolerance addLeg(
-      double climbMeters, double seconds, Waypoint.VerticalSpeeds speeds) {
+  Waypoint.HeightTolerance addLeg(double climbMeters, double seconds, VerticalSpeeds speeds) {
     Waypoint.HeightTolerance tolerance =
         new Waypoint.HeightTolerance(
             Math.clamp(belowMeters + climbMeters, 0, belowMeters),

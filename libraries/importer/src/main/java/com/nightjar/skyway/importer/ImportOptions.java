@@ -27,7 +27,8 @@ public record ImportOptions(
     Set<String> ignoredAttributes,
     @Nullable Double groundVariationMeters,
     MissionOptions mission,
-    boolean startsInAir) {
+    boolean startsInAir,
+    VerticalSpeeds verticalSpeeds) {
   /** Raises {@link RequestException} for a value out of range. */
   public ImportOptions {
     if (start != null && end != null && !end.isAfter(start)) {
@@ -36,6 +37,8 @@ public record ImportOptions(
     }
     requireRange("--altitude-m", altitudeMeters, 0, 100_000);
     requireRange("--speed-mps", speedMetersPerSecond, SpeedRange.MIN_SPEED, SpeedRange.MAX_SPEED);
+    requireRange("--climb-mps", verticalSpeeds.climb(), SpeedRange.MIN_SPEED, 100);
+    requireRange("--descent-mps", verticalSpeeds.descent(), SpeedRange.MIN_SPEED, 100);
     requireRange("--ground-elevation-m", groundElevationMeters, -1000, 10_000);
     requireRange("--ground-variation-m", groundVariationMeters, 0, 10_000);
   }
@@ -61,7 +64,8 @@ public record ImportOptions(
         ignoredAttributes,
         null,
         MissionOptions.NONE,
-        /* startsInAir= */ false);
+        /* startsInAir= */ false,
+        VerticalSpeeds.DEFAULT);
   }
 
   /** Creates options that ignore no attribute. */
@@ -103,6 +107,10 @@ public record ImportOptions(
   }
 
   public ImportOptions withStartInAir(boolean newStartsInAir) {
+    return withClimb(newStartsInAir, verticalSpeeds);
+  }
+
+  public ImportOptions withClimb(boolean newStartsInAir, VerticalSpeeds newVerticalSpeeds) {
     return new ImportOptions(
         start,
         end,
@@ -114,7 +122,8 @@ public record ImportOptions(
         ignoredAttributes,
         groundVariationMeters,
         mission,
-        newStartsInAir);
+        newStartsInAir,
+        newVerticalSpeeds);
   }
 
   static void requireRange(String name, @Nullable Double value, double minimum, double maximum) {

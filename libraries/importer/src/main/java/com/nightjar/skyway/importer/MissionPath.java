@@ -28,7 +28,7 @@ final class MissionPath {
   private final List<Waypoint> waypoints = new ArrayList<>();
   private final HeightLag heightLag = new HeightLag();
   private @Nullable SpeedRange speed;
-  private Waypoint.VerticalSpeeds verticalSpeeds = Waypoint.VerticalSpeeds.DEFAULT;
+  private VerticalSpeeds verticalSpeeds;
   private Waypoint.HeightTolerance surveyTolerance = Waypoint.HeightTolerance.NONE;
   private Waypoint.HeightTolerance exitTolerance = Waypoint.HeightTolerance.NONE;
 
@@ -59,6 +59,7 @@ final class MissionPath {
           "the home position is the placeholder 0, 0; set it in the planner");
     }
     this.context = context;
+    verticalSpeeds = context.options().verticalSpeeds();
     this.airframe = airframe;
     this.homeElevationMeters = homeElevationMeters;
     terrainMeters = homeElevationMeters;
@@ -218,7 +219,7 @@ final class MissionPath {
   /** Lowers the bounds of the vertical speeds. A faster rate is already covered. */
   void includeVerticalSpeeds(double climb, double descent) {
     verticalSpeeds =
-        new Waypoint.VerticalSpeeds(
+        new VerticalSpeeds(
             Math.min(climb, verticalSpeeds.climb()), Math.min(descent, verticalSpeeds.descent()));
   }
 

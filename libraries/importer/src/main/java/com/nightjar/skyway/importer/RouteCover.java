@@ -98,6 +98,18 @@ final class RouteCover {
   }
 
   /**
+   * Returns the options' rates, which a mission's limit at {@code origin} lowers to the default.
+   */
+  private VerticalSpeeds getStatedSpeeds(Waypoint origin) {
+    VerticalSpeeds stated = context.options().verticalSpeeds();
+    return origin.leg().verticalSpeeds() instanceof VerticalSpeeds limit
+        ? new VerticalSpeeds(
+            stated.climb(),
+            Math.min(stated.descent(), Math.max(limit.descent(), VerticalSpeeds.DEFAULT.descent())))
+        : stated;
+  }
+
+  /**
    * Autopilots differ in where along a leg they change height, so all of it takes all heights.
    * Returns the least seconds that the leg and its hold take in still air.
    */
@@ -113,9 +125,11 @@ final class RouteCover {
     // A track's timestamps include its climbs.
     if (leg.durationSeconds() == null || speed != null) {
       double lowestMeters = isGap ? 0 : Math.min(originMeters, targetMeters);
+      VerticalSpeeds rates =
+          Objects.requireNonNullElse(leg.verticalSpeeds(), getStatedSpeeds(origin));
       latestSeconds +=
-          leg.verticalSpeeds().computeSeconds(lowestMeters - originMeters)
-              + leg.verticalSpeeds().computeSeconds(targetMeters - lowestMeters);
+          rates.computeSeconds(lowestMeters - originMeters)
+              + rates.computeSeconds(targetMeters - lowestMeters);
     }
     latestSeconds += leg.delay().maximumSeconds();
     double lengthMeters = Shape.measureMeters(origin.location(), target.location());

@@ -23,12 +23,13 @@ record Waypoint(LatLng location, @Nullable Height height, double radiusMeters, L
    * The motion towards a waypoint.
    *
    * @param speed null if the file has none
+   * @param verticalSpeeds null for those of the options
    * @param durationSeconds the difference of a track's timestamps, or null
    * @param delay the time beyond that of the length at {@code speed}, and of the change of height
    */
   record Leg(
       @Nullable SpeedRange speed,
-      VerticalSpeeds verticalSpeeds,
+      @Nullable VerticalSpeeds verticalSpeeds,
       @Nullable Double durationSeconds,
       HeightTolerance heightTolerance,
       LegType type,
@@ -42,7 +43,7 @@ record Waypoint(LatLng location, @Nullable Height height, double radiusMeters, L
         @Nullable Double durationSeconds,
         HeightTolerance heightTolerance,
         LegType type) {
-      this(speed, VerticalSpeeds.DEFAULT, durationSeconds, heightTolerance, type, TimeRange.ZERO);
+      this(speed, null, durationSeconds, heightTolerance, type, TimeRange.ZERO);
     }
   }
 
@@ -53,15 +54,6 @@ record Waypoint(LatLng location, @Nullable Height height, double radiusMeters, L
 
     HeightTolerance addTolerance(HeightTolerance other) {
       return new HeightTolerance(belowMeters + other.belowMeters, aboveMeters + other.aboveMeters);
-    }
-  }
-
-  /** The lowest rates of climb and descent, in metres per second. The highest are unbounded. */
-  record VerticalSpeeds(double climb, double descent) {
-    static final VerticalSpeeds DEFAULT = new VerticalSpeeds(1, 1);
-
-    double computeSeconds(double climbMeters) {
-      return climbMeters > 0 ? climbMeters / climb : -climbMeters / descent;
     }
   }
 

@@ -39,6 +39,7 @@ final class ImportFixture {
   String takeOffPoint;
   MissionOptions.FinishAction finishAction;
   Airframe airframe;
+  VerticalSpeeds verticalSpeeds = VerticalSpeeds.DEFAULT;
   List<String> warnings;
   int zoneErrorCount;
 
@@ -61,7 +62,8 @@ final class ImportFixture {
                 ignoredAttributes,
                 groundVariationMeters,
                 new MissionOptions(takeOffPoint, finishAction, airframe),
-                /* startsInAir= */ false),
+                /* startsInAir= */ false,
+                verticalSpeeds),
             NOW);
     warnings = List.of();
     List<Plan> plans = importer.importPlans(new ByteArrayInputStream(content), "acme", reference);

@@ -44,6 +44,11 @@ public final class RequestCost {
     return BASE_COST + byteCount * COST_PER_BYTE;
   }
 
+  /** Returns the further cost of a request that stands for {@code requestCount} single ones. */
+  public static double estimateBatch(int requestCount) {
+    return (requestCount - 1) * BASE_COST;
+  }
+
   /** Returns the excess cost that is assumed for a body until it has been parsed. */
   static double estimateUnparsedExcess(int byteCount) {
     return Math.max(0, byteCount - MAX_INLINE_BYTES) * COST_PER_BUCKET / BYTES_PER_CELL;

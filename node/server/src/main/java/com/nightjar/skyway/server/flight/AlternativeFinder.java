@@ -5,6 +5,7 @@ import com.nightjar.skyway.api.AlternativesAnswer.Alternative;
 import com.nightjar.skyway.api.CheckAnswer;
 import com.nightjar.skyway.api.Consistency;
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.AirspaceRules;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
@@ -12,26 +13,22 @@ import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Reservation;
-import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Verdict;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadBound;
-import com.nightjar.skyway.replica.ReadResult;
 import com.nightjar.skyway.server.filing.PlanService;
 import com.nightjar.skyway.server.filing.SilenceResolver;
-import com.nightjar.skyway.server.request.Futures;
 import com.nightjar.skyway.server.request.ReplicaCalls;
 import com.nightjar.skyway.server.request.RequestContext;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,17 +36,20 @@ import org.jspecify.annotations.Nullable;
 /** Finds the nearest changes of a flight that would be admitted. See journal/daily-calls.md. */
 final class AlternativeFinder {
 
-  /** Each slot of delay is one dry run. */
+  /** Each slot of delay costs a lookup, and up to one dry run. */
   private static final int MAX_DELAY_SLOT_COUNT = 1800;
-
-  /** The small dry runs that one step sends together. Each step costs two thread handoffs. */
-  private static final int BATCH_SIZE = 16;
 
   private final Supplier<Airspace> airspace;
   private final ReplicaCalls replica;
   private final PlanService plans;
+  private final Supplier<AirspaceRules> rules;
 
-  AlternativeFinder(Supplier<Airspace> airspace, ReplicaCalls replica, PlanService plans) {
+  AlternativeFinder(
+      Supplier<Airspace> airspace,
+      Supplier<AirspaceRules> rules,
+      ReplicaCalls replica,
+      PlanService plans) {
+    this.rules = rules;
     this.airspace = airspace;
     this.replica = replica;
     this.plans = plans;
@@ -117,80 +117,34 @@ final class AlternativeFinder {
     return Math.clamp(horizonSeconds, 0, maxDelaySeconds);
   }
 
-  /** Returns the first of the changes of a valid {@code flight} that would be active, or null. */
-  CompletableFuture<@Nullable Alternative> findFirstAdmitted(
-      RequestContext context, Plan flight, Stream<Alternative> candidates) {
-    return findFirstAdmitted(context, flight, candidates, context.getBound(), (_, _) -> {});
+  LoadTable createLoadTable(Window window) {
+    return new LoadTable(replica, rules.get(), window);
   }
 
-  /** Reads at {@code bound}, and passes each verdict to {@code onVerdict}. */
+  /** Returns the window of {@code flight} at all delays up to {@code maxDelaySeconds}. */
+  static Window getSearchWindow(Plan flight, long maxDelaySeconds) {
+    Window window = Objects.requireNonNull(flight.findFlightWindow());
+    return new Window(
+        window.startNanos(), window.endNanos() + maxDelaySeconds * Window.NANOS_PER_SECOND);
+  }
+
+  /** Runs a {@link CandidateSearch} over the changes of a valid {@code flight}. */
   CompletableFuture<@Nullable Alternative> findFirstAdmitted(
       RequestContext context,
       Plan flight,
       Stream<Alternative> candidates,
       ReadBound bound,
+      LoadTable table,
       BiConsumer<Alternative, Verdict> onVerdict) {
-    List<Alternative> admitted = new ArrayList<>();
     return plans
         .authorizeTargets(context, flight)
         .thenCompose(targets -> {
-          // Every candidate has the flight's cells and targets, and so its zones.
-          Query.DryRun original =
-              plans.createDryRun(flight, PlanCodec.encodePlan(flight, airspace.get()), targets);
-          List<Integer> zones = original.zones();
-          int batchSize = original.isLarge(airspace.get()) ? 1 : BATCH_SIZE;
-          return Futures.visitAll(
-              candidates.gather(Gatherers.windowFixed(batchSize)).iterator(),
-              batch -> checkBatch(context, batch, zones, bound, onVerdict, admitted));
-        })
-        .thenApply(_ -> admitted.isEmpty() ? null : admitted.getFirst());
-  }
-
-  /**
-   * Adds the first of {@code batch} that fits to {@code admitted}, and yields true if none does.
-   */
-  private CompletableFuture<Boolean> checkBatch(
-      RequestContext context,
-      List<Alternative> batch,
-      List<Integer> zones,
-      ReadBound bound,
-      BiConsumer<Alternative, Verdict> onVerdict,
-      List<Alternative> admitted) {
-    List<Query.DryRun> dryRuns =
-        batch.stream()
-            .map(candidate ->
-                new Query.DryRun(PlanCodec.encodePlan(candidate.plan(), airspace.get()), zones))
-            .toList();
-    return replica
-        .runBatch(context, dryRuns, bound)
-        .thenApply(results -> {
-          context.requireCurrent(results.stream().anyMatch(ReadResult::isStale));
-          for (int index = 0; index < batch.size(); index++) {
-            onVerdict.accept(batch.get(index), results.get(index).value());
-          }
-          return results;
-        })
-        .thenCompose(results ->
-            Futures.visitAll(
-                IntStream.range(0, batch.size())
-                    .filter(index -> results.get(index).value().status() == Status.ADMITTED)
-                    .iterator(),
-                // A saved plan keeps its verdict after it has been replaced.
-                index ->
-                    replica
-                        .runBatch(
-                            context,
-                            List.of(new Query.PlanById(dryRuns.get(index).plan().id())),
-                            bound.mode() == ReadBound.Mode.EXACT
-                                ? bound
-                                : ReadBound.ofSession(results.get(index).through()))
-                        .thenApply(saved -> {
-                          if (saved.getFirst().value().replacedBy() == null) {
-
-                            admitted.add(batch.get(index));
-                          }
-                          return admitted.isEmpty();
-                        })));
+          Function<Plan, Query.DryRun> createDryRun =
+              plan -> plans.createDryRun(plan, PlanCodec.encodePlan(plan, airspace.get()), targets);
+          return new CandidateSearch(
+                  airspace.get(), replica, context, bound, table, createDryRun, onVerdict)
+              .findFirstAdmitted(flight, candidates);
+        });
   }
 
   /**

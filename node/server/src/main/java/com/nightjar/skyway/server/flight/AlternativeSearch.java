@@ -6,28 +6,36 @@ import com.nightjar.skyway.api.AppliedSet;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Amendments;
 import com.nightjar.skyway.model.Conflict;
+import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanSize;
+import com.nightjar.skyway.model.PlanState;
 import com.nightjar.skyway.model.PreemptionPlans;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Reservation;
+import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Verdict;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.replica.PlanFilter;
 import com.nightjar.skyway.replica.ReadBound;
 import com.nightjar.skyway.server.request.Failures;
+import com.nightjar.skyway.server.request.Futures;
 import com.nightjar.skyway.server.request.ReplicaCalls;
 import com.nightjar.skyway.server.request.RequestContext;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +48,11 @@ import org.jspecify.annotations.Nullable;
 final class AlternativeSearch {
   private static final int MAX_POSITION_COUNT = 100;
 
-  private record Move(long delaySeconds, int layerOffset) {}
+  private record Move(long delaySeconds, int layerOffset) {
+    static Move of(Alternative candidate) {
+      return new Move(candidate.delaySeconds(), candidate.layerOffset());
+    }
+  }
 
   private final Airspace airspace;
   private final ReplicaCalls replica;
@@ -103,28 +115,70 @@ final class AlternativeSearch {
   }
 
   private CompletableFuture<AlternativesAnswer> searchPosition(long position) {
-    Stream<Move> delays =
+    List<Move> delays =
         LongStream.rangeClosed(0, delaySlotCount)
-            .mapToObj(slots -> new Move(airspace.getSlotStartSeconds(slots), 0));
-    Stream<Move> layerChanges = finder.listLayerOffsets(flight).map(offset -> new Move(0, offset));
-    return findFirstAdmitted(delays, position)
-        .thenCompose(delay ->
-            findFirstAdmitted(layerChanges, position)
-                .thenApply(layer -> new AlternativesAnswer(delay, layer, AppliedSet.of(position))));
+            .mapToObj(slots -> new Move(airspace.getSlotStartSeconds(slots), 0))
+            .toList();
+    List<Move> layerChanges =
+        finder.listLayerOffsets(flight).map(offset -> new Move(0, offset)).toList();
+    LoadTable table =
+        finder.createLoadTable(
+            AlternativeFinder.getSearchWindow(flight, delays.getLast().delaySeconds()));
+    return findFirstAdmitted(layerChanges, table, position)
+        .thenCompose(layer ->
+            findFirstAdmitted(delays, table, position)
+                .thenApply(delay -> new AlternativesAnswer(delay, layer, AppliedSet.of(position))));
   }
 
   private CompletableFuture<@Nullable Alternative> findFirstAdmitted(
-      Stream<Move> moves, long position) {
-    Stream<Alternative> candidates =
-        moves
-            .filter(move -> !coreByExcludedMove.containsKey(move))
-            .map(move -> new Alternative(move.delaySeconds(), move.layerOffset(), moveFlight(move)))
-            .filter(candidate ->
-                (candidate.layerOffset() == 0 && presentReservations.isEmpty())
-                    || PlanSize.findExcess(candidate.plan().reservations(), List.of(), airspace)
-                        == null);
-    return finder.findFirstAdmitted(
-        context, flight, candidates, ReadBound.ofExact(position), this::recordVerdict);
+      List<Move> moves, LoadTable table, long position) {
+    Stream<Move> remaining = moves.stream().filter(move -> !coreByExcludedMove.containsKey(move));
+    return finder
+        .findFirstAdmitted(
+            context,
+            flight,
+            streamCandidates(remaining),
+            ReadBound.ofExact(position),
+            table,
+            this::recordVerdict)
+        .thenCompose(found ->
+            findBooking(
+                    found == null ? moves : moves.subList(0, moves.indexOf(Move.of(found))),
+                    position)
+                .thenApply(booking -> booking.orElse(found)));
+  }
+
+  /** Yields the first of {@code moves} that is active, so that a client does not book another. */
+  private CompletableFuture<Optional<Alternative>> findBooking(List<Move> moves, long position) {
+    List<Alternative> bookings = new ArrayList<>();
+    BiConsumer<Alternative, PlanState> addIfActive =
+        (candidate, state) -> {
+          if (state.decided() instanceof DecidedPlan saved
+              && saved.position() <= position
+              && saved.verdict().status() == Status.ADMITTED
+              && state.replacedBy() == null) {
+            bookings.add(candidate);
+          }
+        };
+    return Futures.visitAll(
+            streamCandidates(moves.stream())
+                .gather(Gatherers.windowFixed(CandidateIds.getStepSize(flight)))
+                .iterator(),
+            candidates ->
+                new CandidateIds(candidates, airspace)
+                    .visitDecidedCandidates(
+                        replica, context, ReadBound.ofExact(position), addIfActive)
+                    .thenApply(_ -> bookings.isEmpty()))
+        .thenApply(_ -> bookings.stream().findFirst());
+  }
+
+  private Stream<Alternative> streamCandidates(Stream<Move> moves) {
+    return moves
+        .map(move -> new Alternative(move.delaySeconds(), move.layerOffset(), moveFlight(move)))
+        .filter(candidate ->
+            (candidate.layerOffset() == 0 && presentReservations.isEmpty())
+                || PlanSize.findExcess(candidate.plan().reservations(), List.of(), airspace)
+                    == null);
   }
 
   /** An aircraft in the air keeps its present cells until the moved route begins. */
@@ -156,8 +210,7 @@ final class AlternativeSearch {
 
   private void recordVerdict(Alternative candidate, Verdict verdict) {
     if (verdict.conflict() instanceof Conflict conflict) {
-      coreByExcludedMove.put(
-          new Move(candidate.delaySeconds(), candidate.layerOffset()), conflict.core());
+      coreByExcludedMove.put(Move.of(candidate), conflict.core());
     }
   }
 

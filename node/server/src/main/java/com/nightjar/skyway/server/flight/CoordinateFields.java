@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.nightjar.skyway.api.JsonInput;
 import com.nightjar.skyway.importer.ImportOptions;
 import com.nightjar.skyway.importer.Margins;
+import com.nightjar.skyway.importer.VerticalSpeeds;
 import com.nightjar.skyway.model.RequestException;
 import java.io.IOException;
 import java.time.Instant;
@@ -21,6 +22,8 @@ public final class CoordinateFields {
           "end",
           "altitude_m",
           "speed_mps",
+          "climb_mps",
+          "descent_mps",
           "ground_elevation_m",
           "horizontal_margin_m",
           "vertical_margin_m",
@@ -67,13 +70,18 @@ public final class CoordinateFields {
               numbers.getOrDefault("vertical_margin_m", Margins.DEFAULT.verticalMeters()),
               numbers.getOrDefault("time_margin_s", Margins.DEFAULT.seconds()));
       return new ImportOptions(
-          times.get("start"),
-          times.get("end"),
-          numbers.get("altitude_m"),
-          numbers.get("speed_mps"),
-          numbers.get("ground_elevation_m"),
-          null,
-          margins);
+              times.get("start"),
+              times.get("end"),
+              numbers.get("altitude_m"),
+              numbers.get("speed_mps"),
+              numbers.get("ground_elevation_m"),
+              null,
+              margins)
+          .withClimb(
+              /* newStartsInAir= */ false,
+              new VerticalSpeeds(
+                  numbers.getOrDefault("climb_mps", VerticalSpeeds.DEFAULT.climb()),
+                  numbers.getOrDefault("descent_mps", VerticalSpeeds.DEFAULT.descent())));
     } catch (RequestException error) {
       String message = error.getMessage();
       for (String field : OPTION_NAMES) {

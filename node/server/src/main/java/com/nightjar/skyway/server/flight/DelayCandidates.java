@@ -3,14 +3,12 @@ package com.nightjar.skyway.server.flight;
 import com.nightjar.skyway.api.AlternativesAnswer.Alternative;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.DecidedPlan;
-import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.FilingDeadline;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
-import com.nightjar.skyway.model.PlanId;
-import com.nightjar.skyway.model.PlanIdentity;
 import com.nightjar.skyway.model.PlanRecord;
 import com.nightjar.skyway.model.PlanState;
+import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadBound;
 import com.nightjar.skyway.replica.ReadResult;
@@ -21,6 +19,7 @@ import com.nightjar.skyway.server.request.RequestContext;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -29,13 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A flight at each delay of a whole number of slots. It builds each candidate on demand. */
 final class DelayCandidates {
-  /** A lookup step encodes candidates with about this many cells in all. */
-  private static final int STEP_CELL_COUNT = 20_000;
-
   /** The decided candidates at the position {@code through}. */
   record Lookup(long through, Map<Integer, DecidedPlan> planByIndex) {}
-
-  private record CandidateId(int index, PlanId id, EncodedPlan plan) {}
 
   private final Airspace airspace;
   private final ReplicaCalls replica;
@@ -53,6 +47,18 @@ final class DelayCandidates {
         (int)
             (AlternativeFinder.clampDelay(flight, maxDelaySeconds, replica.getTimeNanos())
                 / slotSeconds);
+  }
+
+  Plan getFlight() {
+    return flight;
+  }
+
+  Window getWindow() {
+    return AlternativeFinder.getSearchWindow(flight, getDelaySeconds(lastFileableIndex));
+  }
+
+  int getIndex(Alternative candidate) {
+    return Objects.requireNonNull(findIndex(candidate.delaySeconds()));
   }
 
   int getLastIndex() {
@@ -88,12 +94,10 @@ final class DelayCandidates {
    * for another shard.
    */
   CompletableFuture<Lookup> findDecidedCandidates(RequestContext context) {
-    int cellCount =
-        flight.reservations().stream().mapToInt(reservation -> reservation.cells().size()).sum();
-    Stream<List<Integer>> steps =
+    Stream<List<Alternative>> steps =
         IntStream.rangeClosed(0, DelayedFiling.MAX_DELAY_SLOT_COUNT)
-            .boxed()
-            .gather(Gatherers.windowFixed(Math.ceilDiv(STEP_CELL_COUNT, cellCount)));
+            .mapToObj(this::createCandidate)
+            .gather(Gatherers.windowFixed(CandidateIds.getStepSize(flight)));
     CompletableFuture<ReadResult<PlanState>> latest =
         replica.runQuery(
             context,
@@ -102,53 +106,37 @@ final class DelayCandidates {
     replica.flushRequests();
     return latest.thenCompose(result -> {
       Lookup lookup = new Lookup(result.through(), new HashMap<>());
-      return Futures.visitAll(
-              steps.iterator(), indexes -> addDecidedCandidates(context, indexes, lookup))
+      return Futures.visitAll(steps.iterator(), step -> addDecidedCandidates(context, step, lookup))
           .thenApply(_ -> lookup);
     });
   }
 
   private CompletableFuture<Boolean> addDecidedCandidates(
-      RequestContext context, List<Integer> indexes, Lookup lookup) {
-    List<CandidateId> ids = indexes.stream().flatMap(index -> listIds(index).stream()).toList();
-    return replica
-        .runBatch(
+      RequestContext context, List<Alternative> candidates, Lookup lookup) {
+    CandidateIds ids = new CandidateIds(candidates, airspace);
+    return ids.visitDecidedCandidates(
+            replica,
             context,
-            ids.stream().map(candidate -> new Query.PlanById(candidate.id())).toList(),
-            ReadBound.ofSession(lookup.through()))
-        .thenCompose(results -> {
-          for (int offset = 0; offset < ids.size(); offset++) {
-            addIfSaved(ids.get(offset), results.get(offset).value().decided(), lookup);
-          }
-          boolean mayBeArchived =
-              replica.getArchivedRange().mayIncludePlan(FilingDeadline.of(flight));
-          return RemovedPlans.readStubs(
-              replica,
-              context,
-              mayBeArchived ? ids.stream().map(CandidateId::id).toList() : List.of());
-        })
+            ReadBound.ofSession(lookup.through()),
+            (candidate, state) ->
+                lookup
+                    .planByIndex()
+                    .putIfAbsent(getIndex(candidate), Objects.requireNonNull(state.decided())))
+        .thenCompose(_ ->
+            RemovedPlans.readStubs(
+                replica,
+                context,
+                replica.getArchivedRange().mayIncludePlan(FilingDeadline.of(flight))
+                    ? ids.getEntries().stream().map(CandidateIds.Entry::id).toList()
+                    : List.of()))
         .thenApply(stubs -> {
-          for (CandidateId candidate : ids) {
-            if (stubs.get(candidate.id()) instanceof PlanRecord stub) {
-              addIfSaved(candidate, stub.decided(), lookup);
+          for (CandidateIds.Entry entry : ids.getEntries()) {
+            if (stubs.get(entry.id()) instanceof PlanRecord stub
+                && ids.isSavedAs(entry, stub.decided())) {
+              lookup.planByIndex().putIfAbsent(getIndex(entry.candidate()), stub.decided());
             }
           }
           return true;
         });
-  }
-
-  private void addIfSaved(CandidateId candidate, @Nullable DecidedPlan saved, Lookup lookup) {
-    if (saved != null
-        && PlanIdentity.isSamePlan(candidate.plan(), saved.plan(), saved.position(), airspace)) {
-      lookup.planByIndex().putIfAbsent(candidate.index(), saved);
-    }
-  }
-
-  /** Returns the ids under which a candidate may be saved. */
-  private List<CandidateId> listIds(int index) {
-    EncodedPlan plan = PlanCodec.encodePlan(createCandidate(index).plan(), airspace);
-    return PlanIdentity.listIds(plan, airspace).stream()
-        .map(id -> new CandidateId(index, id, plan))
-        .toList();
   }
 }

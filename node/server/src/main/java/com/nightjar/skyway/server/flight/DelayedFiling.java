@@ -41,14 +41,14 @@ import org.jspecify.annotations.Nullable;
  * <p>An attempt outlives its request, so no lookup can rule out another copy's booking. Instead all
  * copies file the same sequence of candidates, each only once its predecessor can never be
  * admitted. The sequence continues with the candidate that the saved predecessor names in {@link
- * PlanAnnotations#retryShiftSeconds}, or else with the shortest delay that it has not had. Dry runs
- * only choose that annotation.
+ * PlanAnnotations#retryShiftSeconds}, or else with the shortest delay that it has not had. The
+ * {@link DelayPlanner} only chooses that annotation.
  *
  * <p>The sequence depends only on saved plans, so requests with different limits share it. A limit
  * only bounds the delays that its request chooses, and where the request stops extending it.
  */
 final class DelayedFiling {
-  /** Each delay costs a lookup and a dry run. */
+  /** Each delay costs a lookup. */
   static final int MAX_DELAY_SLOT_COUNT = 120;
 
   /** The wait for the verdicts of all candidates together. */
@@ -56,7 +56,7 @@ final class DelayedFiling {
 
   private final ReplicaCalls replica;
   private final PlanService plans;
-  private final AlternativeFinder finder;
+  private final DelayPlanner planner;
   private final Plan flight;
   private final FlightAnswer requested;
   private final DelayCandidates candidates;
@@ -74,18 +74,21 @@ final class DelayedFiling {
 
   private @Nullable FlightAnswer lastAnswer;
 
+  /** See {@link DelayPlanner.Order#filing}. */
+  private CompletableFuture<Long> filing = new CompletableFuture<>();
+
   /** {@code flight} has a valid plan with only reservations, which the caller may file. */
   DelayedFiling(
       Airspace airspace,
       ReplicaCalls replica,
       PlanService plans,
-      AlternativeFinder finder,
+      DelayPlanner planner,
       RequestContext context,
       FlightAnswer flight,
       long maxDelaySeconds) {
     this.replica = replica;
     this.plans = plans;
-    this.finder = finder;
+    this.planner = planner;
     this.context = context;
     this.flight = flight.plan();
     requested = flight;
@@ -102,6 +105,7 @@ final class DelayedFiling {
           successorIndex = findOutcome(lookup);
           return Futures.repeatStep(this::submitNextCandidate);
         })
+        .whenComplete((_, _) -> filing.complete(context.session()))
         .thenApply(_ -> Objects.requireNonNull(lastAnswer))
         .exceptionally(this::throwFailure);
   }
@@ -131,28 +135,30 @@ final class DelayedFiling {
     return index > candidates.getLastFileableIndex()
             || visitedIndexes.get(candidates.getLastIndex())
         ? CompletableFuture.completedFuture(false)
-        : findFittingIndex().thenCompose(fittingIndex -> submitCandidate(index, fittingIndex));
+        : findFittingIndex(index).thenCompose(fittingIndex -> submitCandidate(index, fittingIndex));
   }
 
   /** Yields the first remaining candidate that fits, or else the last that can be filed. */
-  private CompletableFuture<Integer> findFittingIndex() {
+  private CompletableFuture<Integer> findFittingIndex(int nextIndex) {
     int lastIndex = candidates.getLastFileableIndex();
     int firstIndex = findFirstUnexpiredIndex();
-    return finder
-        .findFirstAdmitted(
-            context,
-            flight,
-            IntStream.range(firstIndex, lastIndex)
-                .filter(index -> !visitedIndexes.get(index))
-                .mapToObj(candidates::createCandidate))
-        .thenApply(found ->
-            found == null
-                ? lastIndex
-                : Objects.requireNonNull(candidates.findIndex(found.delaySeconds())))
+    filing.complete(context.session());
+    filing = new CompletableFuture<>();
+    // The submission of a sole candidate reports why it cannot be filed.
+    List<Integer> indexes =
+        IntStream.rangeClosed(firstIndex, lastIndex)
+            .filter(index -> firstIndex < lastIndex && !visitedIndexes.get(index))
+            .boxed()
+            .toList();
+    CompletableFuture<Optional<Integer>> choice = new CompletableFuture<>();
+    planner.addOrder(
+        new DelayPlanner.Order(context, candidates, nextIndex, indexes, choice, filing));
+    return choice
+        .thenApply(index -> index.orElse(lastIndex))
         // A candidate that expires during the search fails its dry run.
         .exceptionallyCompose(failure ->
             findFirstUnexpiredIndex() > firstIndex
-                ? findFittingIndex()
+                ? findFittingIndex(nextIndex)
                 : CompletableFuture.failedFuture(failure));
   }
 
@@ -210,12 +216,12 @@ final class DelayedFiling {
     if (isAdmitted || index == lastIndex || !visitedIndexes.get(lastIndex)) {
       lastAnswer = createAnswer(index, plan, verdict);
     }
+    long position = Positions.parsePosition("position", Objects.requireNonNull(verdict.position()));
+    context = context.withSession(Math.max(context.session(), position));
     if (isAdmitted) {
       return CompletableFuture.completedFuture(false);
     }
-    long position = Positions.parsePosition("position", Objects.requireNonNull(verdict.position()));
     mayHaveSavedPlan |= position > lookupPosition;
-    context = context.withSession(Math.max(context.session(), position));
     return RemovedPlans.readPlansOrStubs(
             replica, context, List.of(verdict.id()), ReadBound.ofSession(position))
         .thenApply(planById -> {

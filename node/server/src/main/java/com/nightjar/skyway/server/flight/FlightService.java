@@ -6,6 +6,7 @@ import com.nightjar.skyway.api.ClearanceAnswer;
 import com.nightjar.skyway.api.FlightAnswer;
 import com.nightjar.skyway.importer.CoordinateConverter;
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.AirspaceRules;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
@@ -18,10 +19,12 @@ import com.nightjar.skyway.server.request.ReadScheduler;
 import com.nightjar.skyway.server.request.ReplicaCalls;
 import com.nightjar.skyway.server.request.RequestContext;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An operator's calls around one flight: coordinates, alternatives and the check before take-off.
@@ -39,10 +42,12 @@ public final class FlightService {
   private final Executor workers;
   private final ClearanceReader clearances;
   private final AlternativeFinder alternatives;
+  private final DelayPlanner planner;
 
   public FlightService(
       SalvageGuard salvage,
       Supplier<Airspace> airspace,
+      Supplier<AirspaceRules> rules,
       ReplicaCalls replica,
       ReadScheduler scheduler,
       PlanService plans,
@@ -53,35 +58,30 @@ public final class FlightService {
     this.plans = plans;
     this.workers = workers;
     clearances = new ClearanceReader(salvage, airspace, replica);
-    alternatives = new AlternativeFinder(airspace, replica, plans);
+    alternatives = new AlternativeFinder(airspace, rules, replica, plans);
+    planner = new DelayPlanner(alternatives);
   }
 
   /** Converts the coordinates. The same request always gives the same plan. */
   public CompletableFuture<FlightAnswer> convertFlight(
       RequestContext context, FlightRequest request) {
     context.caller().authorizeReading();
-    JsonNode coordinates = request.coordinates();
-    if (coordinates == null) {
-      PlanValidator.validatePlan(request.plan(), airspace.get());
-      return CompletableFuture.completedFuture(new FlightAnswer(null, request.plan(), List.of()));
-    }
-    return runConversion(
-        context,
-        () -> {
-          CoordinateConverter.Result result =
-              CoordinateConverter.convertToReservations(
-                  coordinates, airspace.get(), request.options());
+    return request.coordinates() == null
+        ? CompletableFuture.completedFuture(convertRequest(request))
+        : runConversion(context, () -> convertRequest(request));
+  }
 
-          Plan plan =
-              request
-                  .plan()
-                  .withEffects(
-                      result.reservations(),
-                      request.plan().constraints(),
-                      request.plan().replaces());
-          PlanValidator.validatePlan(plan, airspace.get());
-          return new FlightAnswer(null, plan, result.warnings(), 0, result.takeOff());
-        });
+  FlightAnswer convertRequest(FlightRequest request) {
+    Plan plan = request.plan();
+    if (!(request.coordinates() instanceof JsonNode coordinates)) {
+      PlanValidator.validatePlan(plan, airspace.get());
+      return new FlightAnswer(null, plan, List.of());
+    }
+    CoordinateConverter.Result result =
+        CoordinateConverter.convertToReservations(coordinates, airspace.get(), request.options());
+    plan = plan.withEffects(result.reservations(), plan.constraints(), plan.replaces());
+    PlanValidator.validatePlan(plan, airspace.get());
+    return new FlightAnswer(null, plan, result.warnings(), 0, result.takeOff());
   }
 
   /** Runs {@code conversion} on a worker, in the caller's share of the scheduler. */
@@ -120,26 +120,41 @@ public final class FlightService {
   /** Files the flight at the shortest delay that fits. */
   public CompletableFuture<FlightAnswer> submitDelayedFlight(
       RequestContext context, FlightRequest request, long maxDelaySeconds) {
-    Airspace current = airspace.get();
+    validateMaxDelay(maxDelaySeconds);
+    return convertFlight(context, request)
+        .thenCompose(flight -> fileFlight(context, flight, maxDelaySeconds, 0));
+  }
+
+  void validateMaxDelay(@Nullable Long maxDelaySeconds) {
     PlanValidator.requireRange(
         "max_delay_seconds",
-        maxDelaySeconds,
+        Objects.requireNonNullElse(maxDelaySeconds, 0L),
         0,
-        current.getSlotStartSeconds(DelayedFiling.MAX_DELAY_SLOT_COUNT));
-    if (!request.plan().replaces().isEmpty() || !request.plan().constraints().isEmpty()) {
+        airspace.get().getSlotStartSeconds(DelayedFiling.MAX_DELAY_SLOT_COUNT));
+  }
+
+  /** Files a converted flight. {@code waitMillis} applies if {@code maxDelaySeconds} is null. */
+  CompletableFuture<FlightAnswer> fileFlight(
+      RequestContext context,
+      FlightAnswer flight,
+      @Nullable Long maxDelaySeconds,
+      long waitMillis) {
+    if (maxDelaySeconds == null) {
+      return plans.submitPlan(context, flight.plan(), waitMillis, flight::withVerdict);
+    }
+    if (!flight.plan().replaces().isEmpty() || !flight.plan().constraints().isEmpty()) {
       throw RequestException.createInvalid(
           "max_delay_seconds is set, expected a new flight without replaces and constraints");
     }
-    return convertFlight(context, request)
-        .thenCompose(flight ->
-            scheduler.encodeOutput(
-                context,
-                () -> {
-                  context.caller().authorizeFiling(flight.plan());
-                  return new DelayedFiling(
-                      current, replica, plans, alternatives, context, flight, maxDelaySeconds);
-                },
-                _ -> 0))
+    return scheduler
+        .encodeOutput(
+            context,
+            () -> {
+              context.caller().authorizeFiling(flight.plan());
+              return new DelayedFiling(
+                  airspace.get(), replica, plans, planner, context, flight, maxDelaySeconds);
+            },
+            _ -> 0)
         .thenCompose(DelayedFiling::submitFlight);
   }
 

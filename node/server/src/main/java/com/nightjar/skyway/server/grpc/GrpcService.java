@@ -12,6 +12,7 @@ import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.server.admin.QuarantineService;
 import com.nightjar.skyway.server.feed.FeedService;
 import com.nightjar.skyway.server.filing.PlanService;
+import com.nightjar.skyway.server.flight.FlightBatch;
 import com.nightjar.skyway.server.flight.FlightService;
 import com.nightjar.skyway.server.grpc.v1.SkywayGrpc;
 import com.nightjar.skyway.server.grpc.v1.SkywayProto;
@@ -225,6 +226,23 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
                     : flights.submitFlight(
                         context, decoder.decodeFlight(request), PlanService.DEFAULT_WAIT_MILLIS))
                 .thenApply(AnswerEncoder::encodeFlight));
+  }
+
+  @Override
+  public void submitFlights(
+      SkywayProto.FlightBatchRequest request,
+      StreamObserver<SkywayProto.FlightBatchResponse> observer) {
+    answerUnary(
+        request,
+        observer,
+        /* isSubmission= */ true,
+        context ->
+            new FlightBatch(services, context)
+                .submitFlights(
+                    FlightBatchCodec.decodeRequests(request, decoder),
+                    request.hasMaxDelaySeconds() ? request.getMaxDelaySeconds() : null,
+                    PlanService.DEFAULT_WAIT_MILLIS)
+                .thenApply(FlightBatchCodec::encodeAnswer));
   }
 
   @Override

@@ -29,9 +29,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class GuardedCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
   private static final Set<String> WRITE_METHODS =
-      Set.of("SubmitPlan", "SubmitPlans", "SubmitFlight", "CloseArea", "ReviewPlan");
+      Set.of(
+          "SubmitPlan",
+          "SubmitPlans",
+          "SubmitFlight",
+          "SubmitFlights",
+          "AmendPlan",
+          "CloseArea",
+          "ReviewPlan");
   private static final Set<String> SUBMISSION_METHODS =
-      Set.of("SubmitPlan", "SubmitPlans", "SubmitFlight");
+      Set.of("SubmitPlan", "SubmitPlans", "SubmitFlight", "SubmitFlights", "AmendPlan");
 
   /** The library calls a stream ready while it has fewer unsent bytes than this. */
   private static final int READY_THRESHOLD_BYTES = 32 << 10;

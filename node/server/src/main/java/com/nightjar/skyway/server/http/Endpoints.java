@@ -30,6 +30,7 @@ import com.nightjar.skyway.server.configuration.ApiConfig;
 import com.nightjar.skyway.server.configuration.GridAnswer;
 import com.nightjar.skyway.server.filing.PlanService;
 import com.nightjar.skyway.server.flight.AmendCall;
+import com.nightjar.skyway.server.flight.FlightBatch;
 import com.nightjar.skyway.server.flight.FlightRequest;
 import com.nightjar.skyway.server.flight.FlightService;
 import com.nightjar.skyway.server.read.ListRequest;
@@ -127,6 +128,7 @@ final class Endpoints {
                   .checkRevision(context, request.getPlanId(), parsePlan(request)));
       case REVIEW_PLAN -> reviewPlan(request, context);
       case SUBMIT_FLIGHT -> submitFlight(request, context);
+      case SUBMIT_FLIGHTS -> submitFlights(request, context);
       case CONVERT_FLIGHT ->
           returnAnswer(services.flights().convertFlight(context, parseFlight(request)));
       case LIST_AREA_HISTORY -> listAreaHistory(request, context);
@@ -233,16 +235,30 @@ final class Endpoints {
         .thenApply(Endpoints::createSuccess);
   }
 
-  private CompletableFuture<Response> submitFlight(Request request, RequestContext context) {
-    boolean mayDelay = request.getParameter("max_delay_seconds") != null;
-    if (mayDelay && request.getParameter("wait_ms") != null) {
+  private static @Nullable Long findMaxDelay(Request request) {
+    if (request.getParameter("max_delay_seconds") == null) {
+      return null;
+    }
+    if (request.getParameter("wait_ms") != null) {
       throw RequestException.createInvalid("expected wait_ms or max_delay_seconds, not both");
     }
+    return request.getLongParameter("max_delay_seconds", 0);
+  }
+
+  private CompletableFuture<Response> submitFlights(Request request, RequestContext context) {
+    return returnAnswer(
+        new FlightBatch(services, context)
+            .submitFlights(
+                request.body().parseJson(input -> FlightBatch.readRequests(input, planReader)),
+                findMaxDelay(request),
+                request.getLongParameter("wait_ms", PlanService.DEFAULT_WAIT_MILLIS)));
+  }
+
+  private CompletableFuture<Response> submitFlight(Request request, RequestContext context) {
     FlightService flights = services.flights();
     CompletableFuture<FlightAnswer> filing =
-        mayDelay
-            ? flights.submitDelayedFlight(
-                context, parseFlight(request), request.getLongParameter("max_delay_seconds", 0))
+        findMaxDelay(request) instanceof Long maxDelaySeconds
+            ? flights.submitDelayedFlight(context, parseFlight(request), maxDelaySeconds)
             : flights.submitFlight(
                 context,
                 parseFlight(request),

@@ -43,6 +43,7 @@ enum Route {
   CLOSE_AREA("POST", "/v1/closures", "as_of", "resent"),
   GET_CLOSURE("GET", "/v1/closures/{id}"),
   SUBMIT_FLIGHT("POST", "/v1/flights", "wait_ms", "resent", "max_delay_seconds"),
+  SUBMIT_FLIGHTS("POST", "/v1/flights/batch", "wait_ms", "resent", "max_delay_seconds"),
   CONVERT_FLIGHT("POST", "/v1/flights/convert"),
   LIST_AREA_HISTORY("POST", "/v1/inquiry", "after", "limit", "held", "retained", "consistency"),
   LIST_QUARANTINE("GET", "/v1/quarantine", "after", "limit", "consistency"),
@@ -111,7 +112,10 @@ enum Route {
   }
 
   boolean isSubmission() {
-    return this == SUBMIT_PLAN || this == AMEND_PLAN || this == SUBMIT_FLIGHT;
+    return this == SUBMIT_PLAN
+        || this == AMEND_PLAN
+        || this == SUBMIT_FLIGHT
+        || this == SUBMIT_FLIGHTS;
   }
 
   boolean matchesPath(String path) {

@@ -150,6 +150,11 @@ public final class ReplicaCalls {
         result -> TimeUnit.MICROSECONDS.toNanos(result.costMicros()));
   }
 
+  /** Runs {@code computation} as one step of the scheduler. */
+  public <T> CompletableFuture<T> runComputation(RequestContext context, Supplier<T> computation) {
+    return scheduler.encodeOutput(context, computation, _ -> 0);
+  }
+
   /** Runs {@code queries} together, as one step of the scheduler. */
   public <T> CompletableFuture<List<ReadResult<T>>> runBatch(
       RequestContext context, List<? extends Query<T>> queries, ReadBound bound) {

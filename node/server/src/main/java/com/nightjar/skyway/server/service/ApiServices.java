@@ -119,7 +119,9 @@ public record ApiServices(
     ListingService listings = new ListingService(airspace, calls);
     SubmissionMetrics submissions = new SubmissionMetrics(registry);
     ReadService reads = new ReadService(salvage, airspace, config, calls, configurations, analyses);
-    FlightService flights = new FlightService(salvage, airspace, calls, scheduler, plans, workers);
+    FlightService flights =
+        new FlightService(
+            salvage, airspace, configurations::getRules, calls, scheduler, plans, workers);
     return new ApiServices(
         config,
         replica,

@@ -33,13 +33,15 @@ final class AlternativeSearchTest {
       PlanId firstId = client.submitPlan(createBlocker(0, 5)).id();
       client.submitPlan(createBlocker(5, 40));
       Plan change =
-          isCancellation ? TestServer.createCancellation("bolt", firstId) : createBlocker(40, 41);
+          isCancellation
+              ? TestServer.createCancellation("bolt", firstId)
+              : createBlocker(40, 41).withReference("rival");
       AtomicInteger dryRunCount = new AtomicInteger();
       AtomicLong forgottenPosition = new AtomicLong(-1);
       server
           .getReplica()
           .interceptQueries((query, bound) -> {
-            if (query instanceof Query.DryRun && dryRunCount.incrementAndGet() == 20) {
+            if (query instanceof Query.DryRun && dryRunCount.incrementAndGet() == 3) {
               server.getReplica().savePlan(change);
               forgottenPosition.set(bound.position());
             }
@@ -56,6 +58,22 @@ final class AlternativeSearchTest {
       assertThat(answer.appliedSet().through())
           .isGreaterThanOrEqualTo(client.submitPlan(change).position());
       assertThat(answer.delay().delaySeconds()).isEqualTo(60L * expectedSlot);
+    }
+  }
+
+  @Test
+  void findsOwnBookingInFullCell() throws Exception {
+    try (TestServer server = TestServer.startInsecure()) {
+      TestClient client = TestClient.connect(server, HttpClient.Version.HTTP_1_1);
+      client.submitPlan(createBlocker(0, 40));
+      client.submitPlan(createBlocker(40, 41));
+
+      AlternativesAnswer answer =
+          client
+              .sendPost("/v1/plans/alternatives?max_delay_seconds=3600", createBlocker(0, 1))
+              .parseSuccess(AlternativesAnswer.class);
+
+      assertThat(answer.delay().delaySeconds()).isEqualTo(40 * 60);
     }
   }
 

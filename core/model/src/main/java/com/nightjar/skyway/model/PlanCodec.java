@@ -49,23 +49,6 @@ public final class PlanCodec {
       List<PlanId> replaces,
       Plan.Options options) {}
 
-  /** Receives the reservations of a plan without an object for each. */
-  public interface ReservationVisitor {
-    int GROUP_BITS = 6;
-
-    /** Receives the resolution of the cells, before any. */
-    default void setResolution(int resolution) {}
-
-    /**
-     * Receives the next cells of a reservation whose {@link Cells#getPath} is {@code prefix} and
-     * then {@link #GROUP_BITS} bits, which give a cell's bit in {@code mask}.
-     */
-    void visitCells(long prefix, long mask);
-
-    /** Receives the other fields of that reservation, with its window rounded outward. */
-    void finishReservation(long layerMask, long startSeconds, long endSeconds);
-  }
-
   private final long baseSeconds;
   private final int resolution;
   private final long basePath;
@@ -363,8 +346,8 @@ public final class PlanCodec {
         options);
   }
 
-  /** Decodes a plan without its labels, and passes its reservations to {@code visitor}. */
-  public static Effects decodeEffects(byte[] content, ReservationVisitor visitor) {
+  /** Decodes a plan without its labels. Its reservations replace those in {@code output}. */
+  public static Effects decodeEffects(byte[] content, CellGroups output) {
     BinaryReader reader = new BinaryReader(content);
     Preamble preamble = readPreamble(reader);
     reader.skipBytes();
@@ -376,7 +359,7 @@ public final class PlanCodec {
     PlanCodec codec =
         new PlanCodec(
             preamble.latestEndSeconds(), reader.readInt(Cells.MAX_RESOLUTION), reader.readVarint());
-    codec.visitReservations(reader, visitor);
+    codec.readCellGroups(reader, output);
     int constraintCount = reader.readCount();
     List<Constraint> constraints =
         constraintCount == 0 ? List.of() : new ArrayList<>(constraintCount);
@@ -460,25 +443,26 @@ public final class PlanCodec {
         CellSet.readFrom(reader, resolution, basePath), reader.readVarint(), readWindow(reader));
   }
 
-  private void visitReservations(BinaryReader reader, ReservationVisitor visitor) {
-    visitor.setResolution(resolution);
-    for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
+  private void readCellGroups(BinaryReader reader, CellGroups output) {
+    output.startPlan(resolution);
+    int reservationCount = reader.readCount();
+    for (int index = 0; index < reservationCount; index++) {
       long cellCount = reader.readVarint();
       long path = basePath + reader.readSignedVarint();
-      long prefix = path >>> ReservationVisitor.GROUP_BITS;
+      long prefix = path >>> CellGroups.GROUP_BITS;
       long mask = 1L << path;
       while (--cellCount > 0) {
         path += reader.readVarint();
-        if (path >>> ReservationVisitor.GROUP_BITS != prefix) {
-          visitor.visitCells(prefix, mask);
-          prefix = path >>> ReservationVisitor.GROUP_BITS;
+        if (path >>> CellGroups.GROUP_BITS != prefix) {
+          output.addGroup(prefix, mask, index);
+          prefix = path >>> CellGroups.GROUP_BITS;
           mask = 0;
         }
         mask |= 1L << path;
       }
-      visitor.visitCells(prefix, mask);
-      visitor.finishReservation(
-          reader.readVarint(), readSeconds(reader, 0), readSeconds(reader, 1));
+      output.addGroup(prefix, mask, index);
+      output.setReservation(
+          index, reader.readVarint(), readSeconds(reader, 0), readSeconds(reader, 1));
     }
   }
 

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.storage;
 
+import com.nightjar.skyway.model.CellGroups;
 import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.Closures;
 import com.nightjar.skyway.model.Constraint;
@@ -13,14 +14,13 @@ import java.util.Arrays;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.ToLongFunction;
-import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the keys of each plan's {@link IndexTerm}s, apart from its label. It runs for every stored
  * plan, so it creates no object for a reservation or a flight's term.
  */
-final class TermExtractor implements PlanCodec.ReservationVisitor {
+final class TermExtractor {
 
   /** From this resolution on, the cells of one group lie in one zone. */
   private static final int MIN_GROUPED_RESOLUTION = 2;
@@ -29,10 +29,7 @@ final class TermExtractor implements PlanCodec.ReservationVisitor {
   private final Function<PlanId, @Nullable DecidedPlan> findTarget;
   private final LongConsumer visitor;
 
-  /** The zones of the current reservation. */
-  private final IntArrayList zones = new IntArrayList();
-
-  private int resolution;
+  private final CellGroups groups = new CellGroups();
   private long operatorFlightsKey;
 
   // The days and the last zone of the previous reservation, whose keys are not visited again.
@@ -70,51 +67,35 @@ final class TermExtractor implements PlanCodec.ReservationVisitor {
     return operatorKey;
   }
 
-  @Override
-  public void setResolution(int cellResolution) {
-    resolution = cellResolution;
+  private void visitReservations() {
     firstDay = Long.MIN_VALUE;
-  }
-
-  @Override
-  public void visitCells(long prefix, long mask) {
-    if (resolution < MIN_GROUPED_RESOLUTION) {
-      for (long rest = mask; rest != 0; rest &= rest - 1) {
-        addZone(prefix << GROUP_BITS | Long.numberOfTrailingZeros(rest));
+    for (int group = 0; group < groups.getGroupCount(); group++) {
+      long startSeconds = groups.getStartSeconds(groups.getReservationIndex(group));
+      long endSeconds = groups.getEndSeconds(groups.getReservationIndex(group));
+      if (IndexTerm.getDay(startSeconds) != firstDay
+          || IndexTerm.getDay(endSeconds - 1) != lastDay) {
+        firstDay = IndexTerm.getDay(startSeconds);
+        lastDay = IndexTerm.getDay(endSeconds - 1);
+        previousZone = -1;
+        IndexTerm.visitDayKeys(operatorFlightsKey, startSeconds, endSeconds, visitor);
       }
-    } else {
-      addZone(prefix << GROUP_BITS);
-    }
-  }
-
-  @Override
-  public void finishReservation(long layerMask, long startSeconds, long endSeconds) {
-    if (IndexTerm.getDay(startSeconds) != firstDay || IndexTerm.getDay(endSeconds - 1) != lastDay) {
-      firstDay = IndexTerm.getDay(startSeconds);
-      lastDay = IndexTerm.getDay(endSeconds - 1);
-      previousZone = -1;
-      IndexTerm.visitDayKeys(operatorFlightsKey, startSeconds, endSeconds, visitor);
-    }
-    for (int index = 0; index < zones.size(); index++) {
-      if (zones.getInt(index) != previousZone) {
-        previousZone = zones.getInt(index);
-        IndexTerm.visitDayKeys(
-            IndexTerm.getFlightsKey(previousZone), startSeconds, endSeconds, visitor);
+      long mask = groups.getResolution() < MIN_GROUPED_RESOLUTION ? groups.getMask(group) : 1;
+      for (; mask != 0; mask &= mask - 1) {
+        long path =
+            groups.getPrefix(group) << CellGroups.GROUP_BITS | Long.numberOfTrailingZeros(mask);
+        int zone = Zones.getCellZone(Cells.createCell(path, groups.getResolution()));
+        if (zone != previousZone) {
+          previousZone = zone;
+          IndexTerm.visitDayKeys(IndexTerm.getFlightsKey(zone), startSeconds, endSeconds, visitor);
+        }
       }
-    }
-    zones.clear();
-  }
-
-  private void addZone(long cellPath) {
-    int zone = Zones.getCellZone(Cells.createCell(cellPath, resolution));
-    if (zones.isEmpty() || zones.getInt(zones.size() - 1) != zone) {
-      zones.addInt(zone);
     }
   }
 
   private void visitEffects(DecidedPlan plan, String operator, long operatorKey) {
     operatorFlightsKey = IndexTerm.getFlightsKey(operator);
-    PlanCodec.Effects effects = PlanCodec.decodeEffects(plan.plan().content(), this);
+    PlanCodec.Effects effects = PlanCodec.decodeEffects(plan.plan().content(), groups);
+    visitReservations();
     effects.constraints().forEach(this::visitConstraint);
     if (plan.getId().isChange()) {
       visitor.accept(IndexTerm.CHANGES.key());

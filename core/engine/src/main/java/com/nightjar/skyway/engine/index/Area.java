@@ -4,36 +4,37 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A set of resources in one bucket, as disjoint {@link Boxes}. It is a view of words that an {@link
- * AreaBuilder} wrote. Exact checks read it lane by lane, for which it computes masks on first use.
+ * A set of resources in one bucket, as disjoint {@link Boxes}. Only its {@link AreaBuilder} changes
+ * it. Exact checks read it lane by lane, for which it computes masks on first use.
  */
 public final class Area {
-  // The words before the boxes.
-  static final int BUCKET_KEY = 0;
-
-  static final int PERIOD = 1;
-
-  static final int LANES = 2;
-  static final int UNION_MASK = 3;
-  static final int HEADER_SIZE = 4;
-
-  static final Area EMPTY = new Area(new long[HEADER_SIZE], 0, 0);
-
   private static final int BAND_BITS = 4;
+  private static final int INITIAL_BOX_CAPACITY = 4;
 
-  private final long[] words;
-  private final int offset;
-  private final int boxCount;
+  /** An unfinished area with more boxes, or with overlapping ones, has {@link #draftMasks}. */
+  private static final int MAX_DRAFT_BOX_COUNT = 16;
+
+  static final Area EMPTY = new Area();
+
+  private long bucketKey;
+  private long period;
+  private long lanes;
+  private long unionMask;
+  private long[] boxes = new long[INITIAL_BOX_CAPACITY];
+  private int boxCount;
+
+  /** By lane, the resources that {@link #finishArea} converts to boxes. */
+  private long @Nullable [] draftMasks;
+
   private long @Nullable [] laneMasks;
 
-  /** The slot of the area's bucket at the last prefetch, which saves a second probe sequence. */
+  /**
+   * The area's slot in its builder's table, and later that of its bucket at the last prefetch,
+   * which saves a second probe sequence.
+   */
   int slotHint;
 
-  Area(long[] words, int offset, int boxCount) {
-    this.boxCount = boxCount;
-    this.words = words;
-    this.offset = offset;
-  }
+  Area() {}
 
   /** Returns the key of a bucket within its period. */
   static long createBucketKey(long tile, int band) {
@@ -57,7 +58,7 @@ public final class Area {
   }
 
   public long getPeriod() {
-    return words[offset + PERIOD];
+    return period;
   }
 
   /** Returns the number of lanes with resources. The methods below take an index under it. */
@@ -86,7 +87,7 @@ public final class Area {
 
   /** Returns the resources of any lane. */
   public long getUnionMask() {
-    return words[offset + UNION_MASK];
+    return unionMask;
   }
 
   public long getStartSlot() {
@@ -101,12 +102,12 @@ public final class Area {
   }
 
   long getBucketKey() {
-    return words[offset + BUCKET_KEY];
+    return bucketKey;
   }
 
   /** Returns one bit for each lane with resources. */
   public long getLanes() {
-    return words[offset + LANES];
+    return lanes;
   }
 
   /** Inverts {@link #getLane}. */
@@ -130,21 +131,101 @@ public final class Area {
   }
 
   long getBox(int index) {
-    return words[getBoxOffset() + index];
+    return boxes[index];
   }
 
-  /** Returns the array whose boxes start at {@link #getBoxOffset}. */
-  long[] getWords() {
-    return words;
+  /** Returns an array that starts with the boxes. */
+  long[] getBoxes() {
+    return boxes;
   }
 
-  int getBoxOffset() {
-    return offset + HEADER_SIZE;
-  }
-
-  /** Returns an equal area that does not share the builder's buffer. */
+  /** Returns an equal area that its builder does not reuse. */
   Area copyArea() {
-    return new Area(Arrays.copyOfRange(words, offset, getBoxOffset() + boxCount), 0, boxCount);
+    Area copy = new Area();
+    copy.resetArea(bucketKey, period);
+    copy.lanes = lanes;
+    copy.unionMask = unionMask;
+    copy.boxes = Arrays.copyOf(boxes, boxCount);
+    copy.boxCount = boxCount;
+    return copy;
+  }
+
+  void resetArea(long newBucketKey, long newPeriod) {
+    bucketKey = newBucketKey;
+    period = newPeriod;
+    lanes = 0;
+    unionMask = 0;
+    boxCount = 0;
+    laneMasks = null;
+  }
+
+  /** Adds a box that may overlap earlier ones. {@link #finishArea} precedes the next read. */
+  void addBox(long box) {
+    if (draftMasks != null || boxCount >= MAX_DRAFT_BOX_COUNT || isOverlapping(box)) {
+      addToMasks(getOrCreateDraftMasks(), box);
+    } else {
+      appendBox(box);
+    }
+    lanes |= Boxes.getLanes(box);
+    unionMask |= Boxes.getMask(box);
+  }
+
+  /** Makes the boxes disjoint, and no more than the lanes. */
+  void finishArea() {
+    if (draftMasks != null || boxCount > getLaneCount()) {
+      convertMasksToBoxes(getOrCreateDraftMasks());
+      draftMasks = null;
+    }
+  }
+
+  private void appendBox(long box) {
+    if (boxCount == boxes.length) {
+      boxes = Arrays.copyOf(boxes, 2 * boxCount);
+    }
+    boxes[boxCount++] = box;
+  }
+
+  private boolean isOverlapping(long box) {
+    if ((box & unionMask) != 0) {
+      for (int index = 0; index < boxCount; index++) {
+        if (Boxes.isOverlapping(boxes[index], Boxes.getMask(box), Boxes.getLanes(box))) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private long[] getOrCreateDraftMasks() {
+    if (draftMasks == null) {
+      draftMasks = new long[LayerSlots.LANE_COUNT];
+      for (int index = 0; index < boxCount; index++) {
+        addToMasks(draftMasks, boxes[index]);
+      }
+    }
+    return draftMasks;
+  }
+
+  private static void addToMasks(long[] masks, long box) {
+    for (long rest = Boxes.getLanes(box); rest != 0; rest &= rest - 1) {
+      masks[Long.numberOfTrailingZeros(rest)] |= Boxes.getMask(box);
+    }
+  }
+
+  /** Replaces the boxes by one for each range of slots with equal masks in one layer. */
+  private void convertMasksToBoxes(long[] masks) {
+    boxCount = 0;
+    for (long rest = lanes; rest != 0; ) {
+      int firstLane = Long.numberOfTrailingZeros(rest);
+      int endLane = firstLane;
+      do {
+        rest &= rest - 1;
+        endLane++;
+      } while (LayerSlots.getSlotOffset(endLane) != 0
+          && Long.numberOfTrailingZeros(rest) == endLane
+          && masks[endLane] == masks[firstLane]);
+      appendBox(Boxes.createLaneBox(masks[firstLane], firstLane, endLane - firstLane));
+    }
   }
 
   private long[] computeLaneMasks() {

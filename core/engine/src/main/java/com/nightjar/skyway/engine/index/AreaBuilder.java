@@ -1,75 +1,58 @@
 package com.nightjar.skyway.engine.index;
 
-import java.util.Arrays;
-import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/** Collects resources by bucket, and writes one {@link Area} for each bucket to a shared buffer. */
+/** Collects resources in one {@link Area} for each bucket. */
 public final class AreaBuilder {
-  private static final int MIN_BUFFER_SIZE = 128;
-  private static final int MAX_BUFFER_SIZE = 1 << 14;
-  private static final int MIN_DRAFT_COUNT = 8;
+  private static final int MIN_POOL_SIZE = 16;
+
+  /** It exceeds the areas of a usual batch. A larger pool serves only the plan that needs it. */
+  private static final int MAX_POOL_SIZE = 1024;
+
+  private static final int SLOTS_PER_AREA = 4;
 
   /**
-   * A larger hash table is not kept, because it would spread the next plan's drafts over the cache.
+   * A larger hash table is not kept, because it would spread the next plan's areas over the cache.
    */
-  private static final int MAX_RETAINED_SLOT_COUNT = 1024;
+  private static final int MIN_SLOT_COUNT = 256;
 
-  private static final int SLOTS_PER_DRAFT = 4;
+  /**
+   * The areas in [{@link #startIndex}, {@link #endIndex}) are being built, and earlier ones in use.
+   */
+  private @Nullable Area[] pool = new Area[MIN_POOL_SIZE];
 
-  /** A draft with more boxes, or with overlapping ones, keeps a mask for each lane instead. */
-  private static final int MAX_BOX_COUNT = 16;
+  private int startIndex;
+  private int endIndex;
 
-  private static final int HAS_MASKS = Integer.MAX_VALUE;
+  /** An open-addressing table of each area's distance from {@link #startIndex} plus 1, or 0. */
+  private int[] slots = new int[MIN_SLOT_COUNT];
 
-  // A draft is its slot in the hash table, its number of boxes or HAS_MASKS, an area's header, and
-  // the boxes or the offset of its masks. Its offset is that of the header.
-  private static final int SLOT = -2;
-  private static final int BOX_COUNT = -1;
-  private static final int FIRST_DRAFT = 2;
-  private static final int CONTENT = Area.HEADER_SIZE;
-  private static final int DRAFT_SIZE = FIRST_DRAFT + CONTENT + MAX_BOX_COUNT;
-
-  private long[] drafts = new long[MIN_DRAFT_COUNT * DRAFT_SIZE];
-
-  /** An open-addressing table of the offsets of the drafts. An empty slot is 0. */
-  private int[] slots = new int[MIN_DRAFT_COUNT * SLOTS_PER_DRAFT];
-
-  /** One mask for each lane of each draft that has masks. */
-  private long[] masks = new long[LayerSlots.LANE_COUNT];
-
-  private int maskCount;
-  private int draftCount;
-  private int currentDraft;
-  private long[] buffer = new long[MIN_BUFFER_SIZE];
-  private int bufferOffset;
-
-  /** Names the bucket to which the next resources are added. */
+  /** Names the only bucket, to which {@link #addResources} adds. */
   public AreaBuilder startArea(long tile, int band, long period) {
-    long key = Area.createBucketKey(tile, band);
-    int slot = findSlot(key, period);
-    currentDraft = slots[slot] == 0 ? addDraft(key, period, slot) : slots[slot];
+    Area _ = getOrCreateArea(Area.createBucketKey(tile, band), period);
     return this;
   }
 
   /** Adds {@code mask} in the bucket's part of the layers and of the slots [startSlot, endSlot). */
   public AreaBuilder addResources(long mask, long layerMask, long startSlot, long endSlot) {
-    int band = Area.getKeyBand(drafts[currentDraft + Area.BUCKET_KEY]);
-    int layers = LayerSlots.getBandLayers(band, layerMask);
-    long periodSlot = Tiles.getStartSlot(getPeriod(currentDraft));
+    Area area = getArea(0);
+    int layers = LayerSlots.getBandLayers(area.getBand(), layerMask);
+    long periodSlot = Tiles.getStartSlot(area.getPeriod());
     long firstOffset = Math.max(startSlot - periodSlot, 0);
     long lastOffset = Math.min(endSlot - periodSlot, Tiles.PERIOD_SLOT_COUNT) - 1;
     if (layers != 0 && firstOffset <= lastOffset) {
-      addBox(Boxes.createBox(mask, layers, (int) firstOffset, (int) lastOffset));
+      area.addBox(Boxes.createBox(mask, layers, (int) firstOffset, (int) lastOffset));
     }
     return this;
   }
 
   /** Returns the resources of {@code laneMasks}, by the index of a lane in {@code area}. */
   public Area buildSubset(Area area, long[] laneMasks) {
-    startArea(area.getTile(), area.getBand(), area.getPeriod());
+    Area subset = getOrCreateArea(area.getBucketKey(), area.getPeriod());
     for (int index = 0; index < area.getLaneCount(); index++) {
       if (laneMasks[index] != 0) {
-        addBox(Boxes.createLaneBox(laneMasks[index], area.getLane(index), 1));
+        subset.addBox(Boxes.createLaneBox(laneMasks[index], area.getLane(index), 1));
       }
     }
     return buildArea();
@@ -77,165 +60,106 @@ public final class AreaBuilder {
 
   /** Returns the area of the only bucket, and empties the builder. */
   public Area buildArea() {
-    draftCount = 0;
-    maskCount = 0;
-    return writeArea(FIRST_DRAFT);
+    Area area = finishArea(0);
+    clearAreas();
+    return area;
   }
 
-  void addBox(long box) {
-    long[] words = drafts;
-    int draft = currentDraft;
-    int boxCount = (int) words[draft + BOX_COUNT];
-    if (boxCount >= MAX_BOX_COUNT || isOverlapping(draft, box)) {
-      convertToMasks(draft);
-      addToMasks((int) words[draft + CONTENT], box);
-    } else {
-      words[draft + CONTENT + boxCount] = box;
-      words[draft + BOX_COUNT] = boxCount + 1;
-    }
-    words[draft + Area.LANES] |= Boxes.getLanes(box);
-    words[draft + Area.UNION_MASK] |= Boxes.getMask(box);
+  void addBox(long tile, int band, long period, long box) {
+    getOrCreateArea(Area.createBucketKey(tile, band), period).addBox(box);
   }
 
   int getAreaCount() {
-    return draftCount;
+    return endIndex - startIndex;
   }
 
-  /** Adds the areas of all buckets to {@code output}, and empties the builder. */
-  void buildAreas(List<Area> output) {
-    for (int index = 0; index < draftCount; index++) {
-      output.add(writeArea(FIRST_DRAFT + index * DRAFT_SIZE));
+  /** Returns the area at {@code index}, which gets no further box. */
+  Area finishArea(int index) {
+    Area area = getArea(index);
+    area.finishArea();
+    return area;
+  }
+
+  /** Empties the builder after {@link #finishArea} of each area. */
+  void clearAreas() {
+    if (slots.length > MIN_SLOT_COUNT) {
+      slots = new int[MIN_SLOT_COUNT];
+    } else {
+      for (int index = 0; index < getAreaCount(); index++) {
+        slots[getArea(index).slotHint] = 0;
+      }
     }
-    draftCount = 0;
-    maskCount = 0;
-    if (slots.length > MAX_RETAINED_SLOT_COUNT) {
-      slots = new int[MAX_RETAINED_SLOT_COUNT];
+    startIndex = endIndex;
+    if (pool.length > MAX_POOL_SIZE) {
+      replacePool();
     }
   }
 
   /** Lets the next areas overwrite all earlier ones. */
   void recycleBuffer() {
-    bufferOffset = 0;
+    startIndex = 0;
+    endIndex = 0;
   }
 
-  private long getPeriod(int draft) {
-    return drafts[draft + Area.PERIOD];
+  private Area getArea(int index) {
+    return Objects.requireNonNull(pool[startIndex + index]);
   }
 
-  private boolean isOverlapping(int draft, long box) {
-    if (Boxes.isOverlapping(box, drafts[draft + Area.UNION_MASK], drafts[draft + Area.LANES])) {
-      for (int index = 0; index < drafts[draft + BOX_COUNT]; index++) {
-        long other = drafts[draft + CONTENT + index];
-        if (Boxes.isOverlapping(other, Boxes.getMask(box), Boxes.getLanes(box))) {
-          return true;
-        }
+  private Area getOrCreateArea(long key, long period) {
+    int slot = getHomeSlot(key, period);
+    for (; slots[slot] != 0; slot = (slot + 1) & (slots.length - 1)) {
+      Area area = getArea(slots[slot] - 1);
+      if (area.getBucketKey() == key && area.getPeriod() == period) {
+        return area;
       }
     }
-    return false;
+    return addArea(key, period, slot);
   }
 
-  private void convertToMasks(int draft) {
-    int boxCount = (int) drafts[draft + BOX_COUNT];
-    if (boxCount == HAS_MASKS) {
-      return;
-    }
-    if (maskCount == masks.length) {
-      masks = Arrays.copyOf(masks, 2 * maskCount);
-    }
-    Arrays.fill(masks, maskCount, maskCount + LayerSlots.LANE_COUNT, 0);
-    for (int index = 0; index < boxCount; index++) {
-      addToMasks(maskCount, drafts[draft + CONTENT + index]);
-    }
-    drafts[draft + BOX_COUNT] = HAS_MASKS;
-    drafts[draft + CONTENT] = maskCount;
-    maskCount += LayerSlots.LANE_COUNT;
+  private int getHomeSlot(long key, long period) {
+    return RowTable.hashKey(key + (period << Integer.SIZE), slots.length - 1);
   }
 
-  private void addToMasks(int maskOffset, long box) {
-    for (long rest = Boxes.getLanes(box); rest != 0; rest &= rest - 1) {
-      masks[maskOffset + Long.numberOfTrailingZeros(rest)] |= Boxes.getMask(box);
+  private Area addArea(long key, long period, int slot) {
+    if (endIndex == pool.length) {
+      replacePool();
     }
-  }
-
-  /**
-   * Writes one box for each range of slots with equal masks in one layer, from {@code offset} of
-   * the buffer on. Returns their number.
-   */
-  private int writeMasks(int draft, int offset) {
-    int maskOffset = (int) drafts[draft + CONTENT];
-    int boxCount = 0;
-    for (long rest = drafts[draft + Area.LANES]; rest != 0; ) {
-      int firstLane = Long.numberOfTrailingZeros(rest);
-      long mask = masks[maskOffset + firstLane];
-      int endLane = firstLane;
-      do {
-        rest &= rest - 1;
-        endLane++;
-      } while (LayerSlots.getSlotOffset(endLane) != 0
-          && Long.numberOfTrailingZeros(rest) == endLane
-          && masks[maskOffset + endLane] == mask);
-      buffer[offset + boxCount++] = Boxes.createLaneBox(mask, firstLane, endLane - firstLane);
+    Area area = pool[endIndex];
+    if (area == null) {
+      area = new Area();
+      pool[endIndex] = area;
     }
-    return boxCount;
-  }
-
-  private int findSlot(long key, long period) {
-    int slotMask = slots.length - 1;
-    int slot = RowTable.hashKey(key + (period << Integer.SIZE), slotMask);
-    for (; slots[slot] != 0; slot = (slot + 1) & slotMask) {
-      int draft = slots[slot];
-      if (((drafts[draft + Area.BUCKET_KEY] ^ key) | (getPeriod(draft) ^ period)) == 0) {
-        break;
-      }
-    }
-    return slot;
-  }
-
-  private int addDraft(long key, long period, int slot) {
-    int draft = FIRST_DRAFT + draftCount++ * DRAFT_SIZE;
-    drafts[draft + BOX_COUNT] = 0;
-    drafts[draft + Area.BUCKET_KEY] = key;
-    drafts[draft + Area.PERIOD] = period;
-    drafts[draft + Area.LANES] = 0;
-    drafts[draft + Area.UNION_MASK] = 0;
-    drafts[draft + SLOT] = slot;
-    slots[slot] = draft;
-    if (draftCount * DRAFT_SIZE == drafts.length) {
-      drafts = Arrays.copyOf(drafts, 2 * drafts.length);
-    }
-    if (draftCount * SLOTS_PER_DRAFT == slots.length) {
+    endIndex++;
+    area.resetArea(key, period);
+    area.slotHint = slot;
+    slots[slot] = getAreaCount();
+    if (getAreaCount() * SLOTS_PER_AREA == slots.length) {
       growSlots();
     }
-    return draft;
+    return area;
+  }
+
+  /** Moves the areas that are being built to a new pool. The earlier ones are never reused. */
+  private void replacePool() {
+    int areaCount = getAreaCount();
+    @Nullable Area[] newPool =
+        new Area[Math.max(2 * areaCount, Math.min(2 * pool.length, MAX_POOL_SIZE))];
+    System.arraycopy(pool, startIndex, newPool, 0, areaCount);
+    pool = newPool;
+    startIndex = 0;
+    endIndex = areaCount;
   }
 
   private void growSlots() {
     slots = new int[4 * slots.length];
-    for (int draft = FIRST_DRAFT; draft < draftCount * DRAFT_SIZE; draft += DRAFT_SIZE) {
-      int slot = findSlot(drafts[draft + Area.BUCKET_KEY], getPeriod(draft));
-      drafts[draft + SLOT] = slot;
-      slots[slot] = draft;
+    for (int index = 0; index < getAreaCount(); index++) {
+      Area area = getArea(index);
+      int slot = getHomeSlot(area.getBucketKey(), area.getPeriod());
+      while (slots[slot] != 0) {
+        slot = (slot + 1) & (slots.length - 1);
+      }
+      area.slotHint = slot;
+      slots[slot] = index + 1;
     }
-  }
-
-  /** Moves a draft to the buffer, with no more boxes than lanes. */
-  private Area writeArea(int draft) {
-    int laneCount = Long.bitCount(drafts[draft + Area.LANES]);
-    if (bufferOffset + Area.HEADER_SIZE + laneCount > buffer.length) {
-      buffer = new long[Math.min(2 * buffer.length, MAX_BUFFER_SIZE)];
-      bufferOffset = 0;
-    }
-    int boxCount = (int) drafts[draft + BOX_COUNT];
-    if (boxCount > laneCount) {
-      convertToMasks(draft);
-      System.arraycopy(drafts, draft, buffer, bufferOffset, Area.HEADER_SIZE);
-      boxCount = writeMasks(draft, bufferOffset + Area.HEADER_SIZE);
-    } else {
-      System.arraycopy(drafts, draft, buffer, bufferOffset, Area.HEADER_SIZE + boxCount);
-    }
-    Area area = new Area(buffer, bufferOffset, boxCount);
-    bufferOffset += Area.HEADER_SIZE + boxCount;
-    slots[(int) drafts[draft + SLOT]] = 0;
-    return area;
   }
 }

@@ -116,7 +116,7 @@ final class Buckets {
     long[] words = arena.getChunk(Runs.getAddress(run));
     int offset = WordArena.getOffset(Runs.getAddress(run)) + Runs.getSize(run);
     words[offset] = header;
-    System.arraycopy(area.getWords(), area.getBoxOffset(), words, offset + 1, boxCount);
+    System.arraycopy(area.getBoxes(), 0, words, offset + 1, boxCount);
     rows[row] = Runs.addSize(run, 1 + boxCount);
     if (isLarge(rows, row)) {
       rows[row + OPEN_LANES] |= lanes;

@@ -2,6 +2,7 @@ package com.nightjar.skyway.engine.index;
 
 import com.nightjar.skyway.engine.corridor.Clause;
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.CellGroups;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.Noise;
@@ -9,81 +10,13 @@ import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.Rule;
 import com.nightjar.skyway.model.ShardMap;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 
 /** Converts encoded plans to the footprints of one shard. It reuses its buffers. */
 public final class FootprintBuilder {
 
-  /** Collects the masks of one reservation by tile, and then adds them to the areas. */
-  private final class ReservationCollector implements PlanCodec.ReservationVisitor {
-
-    /** Pairs of a tile and its mask. */
-    private long[] words = new long[16];
-
-    private int wordCount;
-
-    /** Whether other partitions' cells can lie in corridors of this one. */
-    private boolean mayHaveCorridors;
-
-    @Override
-    public void visitCells(long prefix, long mask) {
-      if (tiles.hasFullTiles()) {
-        addTile(prefix, Tiles.getGroupMask(mask));
-        return;
-      }
-      for (long rest = mask; rest != 0; rest &= rest - 1) {
-        long path = prefix << GROUP_BITS | Long.numberOfTrailingZeros(rest);
-        addTile(tiles.getPathTile(path), tiles.getPathBit(path));
-      }
-    }
-
-    private void addTile(long tile, long mask) {
-      if (!isOwnTile(tile) && !(mayHaveCorridors && corridors.hasCorridor(tile, mask))) {
-        return;
-      }
-      if (wordCount == words.length) {
-        words = Arrays.copyOf(words, 2 * wordCount);
-      }
-      words[wordCount++] = tile;
-      words[wordCount++] = mask;
-    }
-
-    @Override
-    public void finishReservation(long layerMask, long startSeconds, long endSeconds) {
-      long endSlot = airspace.getEndSlot(endSeconds);
-      long slot = airspace.getStartSlot(startSeconds);
-      while (slot < endSlot && wordCount > 0) {
-        int startOffset = Tiles.getSlotOffset(slot);
-        int slotCount = (int) Math.min(endSlot - slot, Tiles.PERIOD_SLOT_COUNT - startOffset);
-        for (long layers = layerMask; layers != 0; ) {
-          int band = LayerSlots.getBand(Long.numberOfTrailingZeros(layers));
-          long emptyBox =
-              Boxes.createBox(
-                  0,
-                  LayerSlots.getBandLayers(band, layers),
-                  startOffset,
-                  startOffset + slotCount - 1);
-          addTiles(band, Tiles.getPeriod(slot), emptyBox);
-          layers &= ~LayerSlots.getLayerMask(band);
-        }
-        slot += slotCount;
-      }
-      wordCount = 0;
-    }
-
-    private void addTiles(int band, long period, long emptyBox) {
-      int index = 0;
-      // The compiler would unroll a counted loop, which costs more than one or two iterations do.
-      do {
-        builder.startArea(words[index], band, period).addBox(emptyBox | words[index + 1]);
-        index += 2;
-      } while (index != wordCount);
-    }
-  }
-
-  private final ReservationCollector reservationCollector = new ReservationCollector();
+  private final CellGroups groups = new CellGroups();
   private final Airspace airspace;
   private final ShardMap shardMap;
   private final int shard;
@@ -127,14 +60,23 @@ public final class FootprintBuilder {
   public TileFootprint buildFootprint(
       EncodedPlan encodedPlan, int handle, boolean hasNetworkZone, boolean hasForeignZone) {
     mayHaveForeignZone = hasForeignZone;
-    reservationCollector.mayHaveCorridors = hasNetworkZone;
-    PlanCodec.Effects plan = PlanCodec.decodeEffects(encodedPlan.content(), reservationCollector);
-    List<Area> areas = new ArrayList<>(builder.getAreaCount() + (hasNetworkZone ? 2 : 0));
-    builder.buildAreas(areas);
-    if (hasNetworkZone) {
-      addCorridors(areas);
-      areas.removeIf(area -> !isOwnTile(area.getTile()));
+    PlanCodec.Effects plan = PlanCodec.decodeEffects(encodedPlan.content(), groups);
+    for (int group = 0; group < groups.getGroupCount(); group++) {
+      addGroup(group, hasNetworkZone);
     }
+    if (hasNetworkZone) {
+      for (int index = 0, count = builder.getAreaCount(); index < count; index++) {
+        corridors.visitCorridors(builder.finishArea(index), corridorCollector);
+      }
+    }
+    List<Area> areas = new ArrayList<>(builder.getAreaCount());
+    for (int index = 0; index < builder.getAreaCount(); index++) {
+      Area area = builder.finishArea(index);
+      if (!hasNetworkZone || isOwnTile(area.getTile())) {
+        areas.add(area);
+      }
+    }
+    builder.clearAreas();
     List<TileConstraint> constraints = plan.constraints().isEmpty() ? List.of() : new ArrayList<>();
     for (int index = 0; index < plan.constraints().size(); index++) {
       addConstraint(plan.constraints().get(index), handle, index, constraints);
@@ -163,12 +105,45 @@ public final class FootprintBuilder {
     return isLastZoneOwn;
   }
 
-  /** Adds the corridors that contain cells of {@code areas}, which may be another shard's. */
-  private void addCorridors(List<Area> areas) {
-    for (int index = 0; index < areas.size(); index++) {
-      corridors.visitCorridors(areas.get(index), corridorCollector);
+  /** Adds a group of {@link #groups}. Other partitions' cells can lie in corridors of this one. */
+  private void addGroup(int group, boolean includesForeignTiles) {
+    long prefix = groups.getPrefix(group);
+    int reservationIndex = groups.getReservationIndex(group);
+    if (tiles.hasFullTiles()) {
+      if (includesForeignTiles || isOwnTile(prefix)) {
+        addCells(prefix, Tiles.getGroupMask(groups.getMask(group)), reservationIndex);
+      }
+      return;
     }
-    builder.buildAreas(areas);
+    for (long rest = groups.getMask(group); rest != 0; rest &= rest - 1) {
+      long path = prefix << CellGroups.GROUP_BITS | Long.numberOfTrailingZeros(rest);
+      if (includesForeignTiles || isOwnTile(tiles.getPathTile(path))) {
+        addCells(tiles.getPathTile(path), tiles.getPathBit(path), reservationIndex);
+      }
+    }
+  }
+
+  private void addCells(long tile, long mask, int reservationIndex) {
+    long slot = airspace.getStartSlot(groups.getStartSeconds(reservationIndex));
+    long endSlot = airspace.getEndSlot(groups.getEndSeconds(reservationIndex));
+    while (slot < endSlot) {
+      int startOffset = Tiles.getSlotOffset(slot);
+      int slotCount = (int) Math.min(endSlot - slot, Tiles.PERIOD_SLOT_COUNT - startOffset);
+      for (long layers = groups.getLayerMask(reservationIndex); layers != 0; ) {
+        int band = LayerSlots.getBand(Long.numberOfTrailingZeros(layers));
+        builder.addBox(
+            tile,
+            band,
+            Tiles.getPeriod(slot),
+            Boxes.createBox(
+                mask,
+                LayerSlots.getBandLayers(band, layers),
+                startOffset,
+                startOffset + slotCount - 1));
+        layers &= ~LayerSlots.getLayerMask(band);
+      }
+      slot += slotCount;
+    }
   }
 
   private void addCorridor(Area area, long cellMask, long corridorTile, long corridorBit) {
@@ -177,12 +152,15 @@ public final class FootprintBuilder {
       long box = area.getBox(index);
       lanes |= Boxes.getLanes(box) & -Long.signum(box & cellMask);
     }
-    builder.startArea(corridorTile, 0, area.getPeriod());
     // A corridor has only the first layer, whose lanes are the slot offsets.
     for (int rest = LayerSlots.getSlotMask(lanes); rest != 0; rest &= rest + (rest & -rest)) {
       int firstLane = Integer.numberOfTrailingZeros(rest);
       int laneCount = Integer.numberOfTrailingZeros(~(rest >>> firstLane));
-      builder.addBox(Boxes.createLaneBox(corridorBit, firstLane, laneCount));
+      builder.addBox(
+          corridorTile,
+          0,
+          area.getPeriod(),
+          Boxes.createLaneBox(corridorBit, firstLane, laneCount));
     }
   }
 

@@ -1,9 +1,9 @@
 package com.nightjar.skyway.engine.index;
 
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.CellGroups;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Cells;
-import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanSize;
 import com.nightjar.skyway.model.Zones;
 import java.util.BitSet;
@@ -58,9 +58,9 @@ public final class Tiles {
     return path >>> offsetBitCount;
   }
 
-  /** Returns whether a tile is one group of {@link PlanCodec.ReservationVisitor#visitCells}. */
+  /** Returns whether a tile is one group of {@link CellGroups}. */
   boolean hasFullTiles() {
-    return offsetBitCount == PlanCodec.ReservationVisitor.GROUP_BITS;
+    return offsetBitCount == CellGroups.GROUP_BITS;
   }
 
   long getPathBit(long path) {

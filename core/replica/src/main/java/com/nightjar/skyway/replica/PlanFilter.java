@@ -33,7 +33,8 @@ public sealed interface PlanFilter {
       case ByIds(List<PlanId> ids) -> listHomeZones(ids);
       case WithStubs(List<PlanId> ids) -> ids.isEmpty() ? null : listHomeZones(ids);
       case ByInactiveTarget(List<PlanId> targets) -> listHomeZones(targets);
-      case ByFields _, ByLabel _, Notices _, EndingAfter _ -> null;
+      case ByLabel label -> label.homeZone() instanceof Integer zone ? new int[] {zone} : null;
+      case ByFields _, Notices _, EndingAfter _ -> null;
     };
   }
 
@@ -66,8 +67,17 @@ public sealed interface PlanFilter {
       @Nullable Window filingWindow)
       implements PlanFilter {}
 
-  /** The plans with an operator and reference. */
-  record ByLabel(String operator, String reference) implements PlanFilter {}
+  /**
+   * The plans with an operator and reference.
+   *
+   * @param homeZone selects the plans at home in its partition, or null for all
+   */
+  record ByLabel(String operator, String reference, @Nullable Integer homeZone)
+      implements PlanFilter {
+    public ByLabel(String operator, String reference) {
+      this(operator, reference, null);
+    }
+  }
 
   /**
    * The admitted plans that reserve or constrain an area, replaced or not, at any date.

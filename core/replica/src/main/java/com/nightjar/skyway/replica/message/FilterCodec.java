@@ -37,7 +37,11 @@ final class FilterCodec {
               .writeOptional(fields.flightWindow(), FilterCodec::writeWindow)
               .writeOptional(fields.filingWindow(), FilterCodec::writeWindow);
       case PlanFilter.ByLabel label ->
-          writer.writeVarint(BY_LABEL).writeString(label.operator()).writeString(label.reference());
+          writer
+              .writeVarint(BY_LABEL)
+              .writeString(label.operator())
+              .writeString(label.reference())
+              .writeOptional(label.homeZone(), (zone, _) -> writer.writeVarint(zone));
       case PlanFilter.InArea area -> {
         writeArea(area.cells(), area.window(), writer.writeVarint(IN_AREA));
         writer.writeOptional(area.operator(), (operator, _) -> writer.writeString(operator));
@@ -75,7 +79,9 @@ final class FilterCodec {
               reader.readOptional(_ -> reader.readElement(STATUSES)),
               reader.readOptional(FilterCodec::readWindow),
               reader.readOptional(FilterCodec::readWindow));
-      case BY_LABEL -> new PlanFilter.ByLabel(reader.readString(), reader.readString());
+      case BY_LABEL ->
+          new PlanFilter.ByLabel(
+              reader.readString(), reader.readString(), reader.readOptional(BinaryReader::readInt));
       case IN_AREA ->
           new PlanFilter.InArea(
               readCells(reader), readWindow(reader), reader.readOptional(BinaryReader::readString));

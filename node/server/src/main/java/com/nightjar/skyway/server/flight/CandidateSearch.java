@@ -57,6 +57,7 @@ final class CandidateSearch {
   private final Set<Alternative> probedCandidates =
       Collections.newSetFromMap(new IdentityHashMap<>());
 
+  private int dryRunCount;
   private @Nullable Alternative admitted;
 
   /** {@code onVerdict} gets the verdict of each dry run and probe. */
@@ -81,19 +82,25 @@ final class CandidateSearch {
       Plan flight, Stream<Alternative> candidates) {
     int batchSize = Math.min(MAX_BATCH_SIZE, CandidateIds.getStepSize(flight));
     Iterator<Alternative> remaining = candidates.iterator();
-    return Futures.repeatStep(() ->
-            !batch.isEmpty()
-                ? checkBatch()
-                : replica.runComputation(
-                    context,
-                    () -> {
-                      probedCandidates.clear();
-                      for (int count = 0; count < batchSize && remaining.hasNext(); count++) {
-                        batch.add(remaining.next());
-                      }
-                      return !batch.isEmpty();
-                    }))
+    fillBatch(remaining, 1);
+    return Futures.repeatStep(
+            () -> {
+              if (!batch.isEmpty()) {
+                return checkBatch();
+              }
+              return remaining.hasNext()
+                  ? replica.runComputation(context, () -> fillBatch(remaining, batchSize))
+                  : CompletableFuture.completedFuture(false);
+            })
         .thenApply(_ -> admitted);
+  }
+
+  private boolean fillBatch(Iterator<Alternative> candidates, int batchSize) {
+    probedCandidates.clear();
+    while (batch.size() < batchSize && candidates.hasNext()) {
+      batch.add(candidates.next());
+    }
+    return true;
   }
 
   /** Yields whether the search continues. */
@@ -172,26 +179,29 @@ final class CandidateSearch {
   private CompletableFuture<Boolean> acceptUnlessReplaced(
       Alternative candidate, PlanId id, long through) {
     return replica
-        .runBatch(
+        .runSmallQuery(
             context,
-            List.of(new Query.PlanById(id)),
+            new Query.PlanById(id),
             bound.mode() == ReadBound.Mode.EXACT ? bound : ReadBound.ofSession(through))
         .thenApply(saved -> {
-          admitted = saved.getFirst().value().replacedBy() == null ? candidate : null;
+          admitted = saved.value().replacedBy() == null ? candidate : null;
           return admitted == null;
         });
   }
 
   private CompletableFuture<List<ReadResult<Verdict>>> runDryRuns(
       List<Alternative> candidates, List<Query.DryRun> dryRuns) {
-    return replica
-        .runBatch(context, dryRuns, bound)
-        .thenApply(results -> {
-          context.requireCurrent(results.stream().anyMatch(ReadResult::isStale));
-          for (int index = 0; index < results.size(); index++) {
-            onVerdict.accept(candidates.get(index), results.get(index).value());
-          }
-          return results;
-        });
+    // Most flights fit at once, and must not wait behind their operator's heavy reads.
+    CompletableFuture<List<ReadResult<Verdict>>> verdicts =
+        dryRunCount++ == 0 && !dryRuns.getFirst().isLarge(airspace)
+            ? replica.runSmallQuery(context, dryRuns.getFirst(), bound).thenApply(List::of)
+            : replica.runBatch(context, dryRuns, bound);
+    return verdicts.thenApply(results -> {
+      context.requireCurrent(results.stream().anyMatch(ReadResult::isStale));
+      for (int index = 0; index < results.size(); index++) {
+        onVerdict.accept(candidates.get(index), results.get(index).value());
+      }
+      return results;
+    });
   }
 }

@@ -6,9 +6,12 @@ import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.FilingDeadline;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
+import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanRecord;
-import com.nightjar.skyway.model.PlanState;
+import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Window;
+import com.nightjar.skyway.replica.PlanFilter;
+import com.nightjar.skyway.replica.PlanPage;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadBound;
 import com.nightjar.skyway.replica.ReadResult;
@@ -21,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -88,27 +92,48 @@ final class DelayCandidates {
     return getDelaySeconds(index) == delaySeconds ? index : null;
   }
 
-  /**
-   * Finds every candidate that was decided before the call, also beyond the request's limit. It
-   * reads the engine of the flight's home partition, because a listing ends below a plan that waits
-   * for another shard.
-   */
+  /** Finds every candidate that was decided before the call, also beyond the request's limit. */
   CompletableFuture<Lookup> findDecidedCandidates(RequestContext context) {
+    PlanId id = PlanCodec.encodePlan(flight, airspace).id();
+    ReadBound latest = new ReadBound(context.session(), ReadBound.Mode.LATEST);
+    Query.Listing byLabel =
+        new Query.Listing(
+            new PlanFilter.ByLabel(flight.operator(), flight.reference(), id.getHomeZone()),
+            Positions.ORIGIN,
+            Long.MAX_VALUE,
+            1,
+            /* omitsArchived= */ true);
+    // A listing fails or ends early below a plan that waits for another shard.
+    return replica
+        .runSmallQuery(context, byLabel, latest)
+        .handle((result, _) ->
+            result != null && provesNewLabel(result)
+                ? CompletableFuture.completedFuture(new Lookup(result.through(), Map.of()))
+                : replica
+                    .runSmallQuery(context, new Query.PlanById(id), latest)
+                    .thenCompose(state -> lookUpIds(context, state.through())))
+        .thenCompose(Function.identity());
+  }
+
+  private boolean provesNewLabel(ReadResult<PlanPage> result) {
+    return !result.isStale()
+        && result.value().records().isEmpty()
+        && result.value().completeThrough() >= result.through()
+        && !mayBeArchived();
+  }
+
+  private boolean mayBeArchived() {
+    return replica.getArchivedRange().mayIncludePlan(FilingDeadline.of(flight));
+  }
+
+  private CompletableFuture<Lookup> lookUpIds(RequestContext context, long through) {
     Stream<List<Alternative>> steps =
         IntStream.rangeClosed(0, DelayedFiling.MAX_DELAY_SLOT_COUNT)
             .mapToObj(this::createCandidate)
             .gather(Gatherers.windowFixed(CandidateIds.getStepSize(flight)));
-    CompletableFuture<ReadResult<PlanState>> latest =
-        replica.runQuery(
-            context,
-            new Query.PlanById(PlanCodec.encodePlan(flight, airspace).id()),
-            new ReadBound(context.session(), ReadBound.Mode.LATEST));
-    replica.flushRequests();
-    return latest.thenCompose(result -> {
-      Lookup lookup = new Lookup(result.through(), new HashMap<>());
-      return Futures.visitAll(steps.iterator(), step -> addDecidedCandidates(context, step, lookup))
-          .thenApply(_ -> lookup);
-    });
+    Lookup lookup = new Lookup(through, new HashMap<>());
+    return Futures.visitAll(steps.iterator(), step -> addDecidedCandidates(context, step, lookup))
+        .thenApply(_ -> lookup);
   }
 
   private CompletableFuture<Boolean> addDecidedCandidates(
@@ -126,7 +151,7 @@ final class DelayCandidates {
             RemovedPlans.readStubs(
                 replica,
                 context,
-                replica.getArchivedRange().mayIncludePlan(FilingDeadline.of(flight))
+                mayBeArchived()
                     ? ids.getEntries().stream().map(CandidateIds.Entry::id).toList()
                     : List.of()))
         .thenApply(stubs -> {

@@ -146,16 +146,10 @@ public final class FlightService {
       throw RequestException.createInvalid(
           "max_delay_seconds is set, expected a new flight without replaces and constraints");
     }
-    return scheduler
-        .encodeOutput(
-            context,
-            () -> {
-              context.caller().authorizeFiling(flight.plan());
-              return new DelayedFiling(
-                  airspace.get(), replica, plans, planner, context, flight, maxDelaySeconds);
-            },
-            _ -> 0)
-        .thenCompose(DelayedFiling::submitFlight);
+    context.caller().authorizeFiling(flight.plan());
+    return new DelayedFiling(
+            airspace.get(), replica, plans, planner, context, flight, maxDelaySeconds)
+        .submitFlight();
   }
 
   public CompletableFuture<AlternativesAnswer> findAlternatives(

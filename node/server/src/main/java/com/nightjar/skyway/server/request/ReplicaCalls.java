@@ -150,6 +150,14 @@ public final class ReplicaCalls {
         result -> TimeUnit.MICROSECONDS.toNanos(result.costMicros()));
   }
 
+  /** Starts a query outside the scheduler. The admission of its request must pay for it. */
+  public <T> CompletableFuture<ReadResult<T>> runSmallQuery(
+      RequestContext context, Query<T> query, ReadBound bound) {
+    CompletableFuture<ReadResult<T>> result = callReplica(query, bound, context.executor());
+    replica.flushRequests();
+    return result;
+  }
+
   /** Runs {@code computation} as one step of the scheduler. */
   public <T> CompletableFuture<T> runComputation(RequestContext context, Supplier<T> computation) {
     return scheduler.encodeOutput(context, computation, _ -> 0);

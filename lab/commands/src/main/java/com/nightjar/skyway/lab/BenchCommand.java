@@ -17,6 +17,7 @@ import picocli.CommandLine.Command;
       RankNodesCommand.class,
       CompareCommand.class,
       IsolationCommand.class,
+      OverloadCommand.class,
       FeaturesCommand.class,
       BaselineNodeCommand.class
     })

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Child processes with their logs in one directory. They are killed on close and on JVM exit. */
@@ -43,6 +44,13 @@ final class ProcessGroup implements AutoCloseable {
     int exitCode = startProcess(name, command).waitFor();
     processes.remove(name);
     return exitCode == 0;
+  }
+
+  void signalProcess(String name, String signalName) throws IOException, InterruptedException {
+    String command = "kill -%s %d".formatted(signalName, Objects.requireNonNull(processes.get(name)).pid());
+    if (new ProcessBuilder("sh", "-c", command).inheritIO().start().waitFor() != 0) {
+      throw new IOException("cannot send SIG%s to %s".formatted(signalName, name));
+    }
   }
 
   Path getLogFile(String name) {

@@ -7,4 +7,7 @@ import com.nightjar.skyway.workload.Operation;
 public interface OperationListener {
   /** {@code latencyMicros} is {@link RunStatistics#INFINITE_MICROS} without an answer. */
   void onFinished(Operation operation, Outcome outcome, long latencyMicros);
+
+  /** Follows {@link #onFinished} of a refused operation, with the time until its last refusal. */
+  default void onRefused(Operation operation, long latencyMicros) {}
 }

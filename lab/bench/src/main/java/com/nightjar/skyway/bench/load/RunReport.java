@@ -61,7 +61,7 @@ public final class RunReport {
     return Double.isInfinite(millis) ? "inf" : String.format(Locale.ROOT, "%.1f", millis);
   }
 
-  static String formatPercentile(Histogram histogram, double percentile) {
+  public static String formatPercentile(Histogram histogram, double percentile) {
     return histogram.getTotalCount() == 0
         ? "-"
         : formatMillis(RunStatistics.getMillis(histogram, percentile));

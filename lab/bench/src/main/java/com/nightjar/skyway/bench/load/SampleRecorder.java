@@ -46,6 +46,9 @@ final class SampleRecorder {
       statistics.addCount(RunStatistics.FAILURE_COUNT, 1);
     }
     listener.onFinished(operation, sample.getOutcome(), latencyMicros);
+    if (entry != null && sample.getOutcome() == Outcome.REFUSED) {
+      listener.onRefused(operation, Math.max(0, entry.exchange().endMicros() - sample.readyMicros()));
+    }
     recentFailure = sample.failure() == null ? recentFailure : sample.failure();
     if (isPlan) {
       if (latencyMicros != RunStatistics.INFINITE_MICROS) {

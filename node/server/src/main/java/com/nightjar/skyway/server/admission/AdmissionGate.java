@@ -17,6 +17,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the {@link AdmissionPolicy} for all API threads. It is thread-safe. */
@@ -66,10 +67,10 @@ public final class AdmissionGate implements AutoCloseable {
         .register(registry);
   }
 
-  /** Starts the thread that measures the load and starts the queued requests. */
-  public synchronized void startControl(Supplier<NodeLoad> loadProbe) {
+  /** Starts the thread that measures the load and starts the queued requests. {@code readDelayProbe} gives the microseconds for which requests wait in the sockets. */
+  public synchronized void startControl(LongSupplier readDelayProbe, Supplier<NodeLoad> loadProbe) {
     controlThread =
-        Thread.ofPlatform().name("admission").daemon().start(() -> runControl(loadProbe));
+        Thread.ofPlatform().name("admission").daemon().start(() -> runControl(readDelayProbe, loadProbe));
   }
 
   /** Adopts the operators' request rates, if {@code configuration} is new. */
@@ -155,7 +156,7 @@ public final class AdmissionGate implements AutoCloseable {
     policy.refuseAllRequests();
   }
 
-  private void runControl(Supplier<NodeLoad> loadProbe) {
+  private void runControl(LongSupplier readDelayProbe, Supplier<NodeLoad> loadProbe) {
     long measurementMicros = getNowMicros() + Usage.INTERVAL_MICROS;
     while (true) {
 
@@ -168,7 +169,7 @@ public final class AdmissionGate implements AutoCloseable {
         long nowMicros = getNowMicros();
         if (load != null) {
           linkBacklogMicros = load.linkBacklogMicros();
-          policy.recordLoad(load, nowMicros);
+          policy.recordLoad(load, readDelayProbe.getAsLong(), nowMicros);
           measurementMicros = nowMicros + Usage.INTERVAL_MICROS;
         }
         isPolling = policy.pollRequests(nowMicros);

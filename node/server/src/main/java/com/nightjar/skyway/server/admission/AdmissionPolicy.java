@@ -99,12 +99,12 @@ final class AdmissionPolicy {
   }
 
   /** Is called about once in each {@link Usage#INTERVAL_MICROS}. */
-  void recordLoad(NodeLoad load, long nowMicros) {
+  void recordLoad(NodeLoad load, long readDelayMicros, long nowMicros) {
     Usage usage = queue.finishInterval();
     usage.elapsedSeconds = (nowMicros - intervalStartMicros) / 1e6;
     usage.hasDelayedRefusals = pacer.getDelayedCount() > 0;
     intervalStartMicros = nowMicros;
-    updateRates(usage, load, nowMicros);
+    updateRates(usage, load, readDelayMicros, nowMicros);
     queue.cancelDebts(
         nodeController.isDelayBelowTarget(), linkController.isBacklogBelowTarget(), nowMicros);
     retryDetector.updateBudgets(nodeController.getStartedRate(), nowMicros);
@@ -151,18 +151,20 @@ final class AdmissionPolicy {
     return pacer.getDelayedCount();
   }
 
-  private void updateRates(Usage usage, NodeLoad load, long nowMicros) {
+  private void updateRates(Usage usage, NodeLoad load, long readDelayMicros, long nowMicros) {
     // The operator rate contains the burst of a single operator.
     surgeDetector.recordArrivals(
         usage.arrivalCount - usage.maxOperatorArrivalCount, usage.elapsedSeconds);
     boolean isSurge = surgeDetector.isSurge() || nowMicros < retryPeriodEndMicros;
-    long lastingDelayMicros =
-        Math.max(load.delayMicros() - OWN_DELAY_ALLOWANCE_MICROS, load.groupDelayMicros());
+    long allowanceMicros = isSurge ? 0 : OWN_DELAY_ALLOWANCE_MICROS;
     nodeController.updateRate(
         usage,
-        isSurge ? Math.max(load.delayMicros(), lastingDelayMicros) : lastingDelayMicros,
+        Math.max(load.delayMicros() - allowanceMicros, load.groupDelayMicros()),
+        readDelayMicros - allowanceMicros / 4,
         load.utilization(),
         isSurge);
+    long lastingDelayMicros =
+        Math.max(load.delayMicros() - OWN_DELAY_ALLOWANCE_MICROS, load.groupDelayMicros());
     operatorController.updateRate(usage, lastingDelayMicros, load.utilization());
     linkController.updateRate(usage, load.linkBacklogMicros());
     queue.setRates(getRates());

@@ -36,6 +36,7 @@ final class NodeRateController {
   private double rate = Rates.UNLIMITED;
   private double meanRate;
   private double slowMeanRate;
+  private double peakRate;
   private double previousDelaySeconds;
   private double onsetDelaySeconds;
   private int congestedIntervalCount;
@@ -61,13 +62,18 @@ final class NodeRateController {
     return previousDelaySeconds < getTargetSeconds(rate);
   }
 
-  void updateRate(Usage usage, long delayMicros, double utilization, boolean isSurge) {
+  /** {@code delayMicros} is the queueing delay after admission, and {@code readDelayMicros} that before. */
+  void updateRate(Usage usage, long delayMicros, long readDelayMicros, double utilization, boolean isSurge) {
     double startedRate = usage.startedCost / usage.elapsedSeconds;
     meanRate += SMOOTHING_FACTOR * (startedRate - meanRate);
     slowMeanRate += SLOW_SMOOTHING_FACTOR * (startedRate - slowMeanRate);
-    double delaySeconds = delayMicros / 1e6;
+    double delaySeconds = Math.max(delayMicros, readDelayMicros) / 1e6;
+    peakRate = Math.max(meanRate, isOverloaded ? peakRate : peakRate * (1 - SLOW_SMOOTHING_FACTOR));
     if (rate != Rates.UNLIMITED) {
+      // If refusals alone saturate the API, a lower rate would not empty the sockets.
+      double minRate = delayMicros / 1e6 < getTargetSeconds(rate) ? Math.min(peakRate / 2, rate * Math.exp(MAX_LOG_STEP / 4)) : 0;
       steerRate(delaySeconds, utilization);
+      rate = Math.max(rate, minRate);
       detectOverload(usage, delaySeconds, isSurge);
     } else if (isSurge && delaySeconds > getTargetSeconds(meanRate)) {
       rate = Math.max(MIN_RATE, slowMeanRate);

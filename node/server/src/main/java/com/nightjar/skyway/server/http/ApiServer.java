@@ -44,6 +44,7 @@ public final class ApiServer implements AutoCloseable {
   private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(10);
 
   private final ApiServices services;
+  private final ReadBacklogMeter readBacklog = new ReadBacklogMeter();
   private final ApiEventLoops eventLoops;
 
   /**
@@ -151,7 +152,7 @@ public final class ApiServer implements AutoCloseable {
     ThreadCountController threads = new ThreadCountController(eventLoops.executorCount());
     services
         .admission()
-        .startControl(() -> {
+        .startControl(readBacklog::takeDelayMicros, () -> {
           NodeLoad load = probe.measureLoad();
           // A batch of verdicts ends the interval early, which aligns the polls with the
           // protocol's.
@@ -181,7 +182,7 @@ public final class ApiServer implements AutoCloseable {
                     services,
                     new Router(
                         services, registry, eventLoops.getHttpLimit(), new RequestLog(logger)),
-                    openChannels))
+openChannels, readBacklog))
             .bind(services.config().listenHost(), node.apiPort())
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {

@@ -306,7 +306,7 @@ final class AdmissionPolicyTest {
       if (getNowMicros() % Usage.INTERVAL_MICROS == 0) {
         long delayMicros = delaysMicros.get(Math.max(0, nowMillis - FEEDBACK_MILLIS));
         policy.recordLoad(
-            new NodeLoad(delayMicros, isGroupDelayed ? delayMicros : 0, utilization),
+            new NodeLoad(delayMicros, isGroupDelayed ? delayMicros : 0, utilization), 0,
             getNowMicros());
       }
       policy.pollRequests(getNowMicros());

@@ -26,10 +26,16 @@ final class AdmissionPolicy {
   private static final long OWN_DELAY_ALLOWANCE_MICROS = 600_000;
 
   /** The shortest delay that peers report. */
-  private static final long GROUP_CONGESTION_MICROS = 20_000;
+  static final long GROUP_CONGESTION_MICROS = 20_000;
 
   /** The group counts as congested for this long after its last delay. */
   private static final long GROUP_CONGESTION_TIMEOUT_MICROS = 3_000_000;
+
+  /**
+   * Once requests have waited this long in the sockets, an overloaded node cannot afford even the
+   * first refusals of operators that ignore {@code Retry-After}.
+   */
+  private static final long SATURATED_READ_DELAY_MICROS = 100_000;
 
   /** The retries of an overload are expected for this long after it. */
   private static final long RETRY_PERIOD_MICROS = 5_000_000;
@@ -44,6 +50,7 @@ final class AdmissionPolicy {
   private long intervalStartMicros;
   private long groupCongestionEndMicros;
   private long retryPeriodEndMicros;
+  private boolean isApiSaturated;
   private long refusalCount;
   private long intervalStartRefusalCount;
 
@@ -107,7 +114,8 @@ final class AdmissionPolicy {
     updateRates(usage, load, readDelayMicros, nowMicros);
     queue.cancelDebts(
         nodeController.isDelayBelowTarget(), linkController.isBacklogBelowTarget(), nowMicros);
-    retryDetector.updateBudgets(nodeController.getStartedRate(), nowMicros);
+    isApiSaturated =
+ nodeController.isOverloaded() && (isApiSaturated || readDelayMicros > SATURATED_READ_DELAY_MICROS);
     queue.expireRequests(
         request -> nowMicros - request.arrivalMicros > getTimeoutMicros(request),
         request -> {
@@ -207,7 +215,8 @@ final class AdmissionPolicy {
             : Refusal.SHARE_EXCEEDED;
     request.rejectRequest(refusal);
     if (retryDetector.detectEarlyRetry(
-        request, /* permitsFailover= */ refusal == Refusal.NODE_OVERLOADED)) {
+        request, /* permitsFailover= */ refusal == Refusal.NODE_OVERLOADED)
+ || (isApiSaturated && refusal == Refusal.SHARE_EXCEEDED && retryDetector.ignoresRetryAfter(request.operator, nowMicros))) {
       pacer.addRefusal(request);
       return null;
     }

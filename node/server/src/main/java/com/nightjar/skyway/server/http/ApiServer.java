@@ -152,7 +152,7 @@ public final class ApiServer implements AutoCloseable {
     ThreadCountController threads = new ThreadCountController(eventLoops.executorCount());
     services
         .admission()
-        .startControl(readBacklog::takeDelayMicros, () -> {
+        .startControl(readBacklog::takeDelayMicros, reportedDelayMicros -> {
           NodeLoad load = probe.measureLoad();
           // A batch of verdicts ends the interval early, which aligns the polls with the
           // protocol's.
@@ -162,7 +162,7 @@ public final class ApiServer implements AutoCloseable {
                       services.replica().getStatus().replication().pollIntervals().commitMicros())
                   * 5
                   / 4);
-          return services.replica().measureLoad(load);
+          return services.replica().measureLoad(new NodeLoad(Math.max(load.delayMicros(), reportedDelayMicros), 0, load.utilization()));
         });
   }
 

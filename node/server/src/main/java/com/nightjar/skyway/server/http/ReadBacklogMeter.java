@@ -9,7 +9,7 @@ import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Estimates how long requests wait in the sockets. An event loop reads a bounded amount between its
- * tasks, so their delay stays short while the loop falls behind its clients. It is thread-safe.
+ * tasks, so their delay stays short while the loop falls behind its clients. One thread takes the delay.
  */
 final class ReadBacklogMeter {
   /** Bounds the influence of one connection on the mean. */
@@ -17,6 +17,8 @@ final class ReadBacklogMeter {
 
   private final LongAdder readCount = new LongAdder();
   private final LongAdder backlogNanos = new LongAdder();
+
+  private long delayNanos;
 
   /** Returns a handler for the head of one connection's pipeline. */
   ChannelHandler createHandler() {
@@ -28,7 +30,10 @@ final class ReadBacklogMeter {
    * socket was last empty, which is exact if requests arrive twice as fast as they are read.
    */
   long takeDelayMicros() {
-    return TimeUnit.NANOSECONDS.toMicros(backlogNanos.sumThenReset() / Math.max(1, readCount.sumThenReset()) / 2);
+    long count = readCount.sumThenReset();
+    // A collector's pause can leave an interval without any read.
+    delayNanos = count == 0 ? delayNanos / 2 : backlogNanos.sumThenReset() / count / 2;
+    return TimeUnit.NANOSECONDS.toMicros(delayNanos);
   }
 
   private final class ReadObserver extends ChannelInboundHandlerAdapter {

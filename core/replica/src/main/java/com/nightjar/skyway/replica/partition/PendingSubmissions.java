@@ -212,7 +212,7 @@ final class PendingSubmissions {
     try {
       if (!health.isHealthy()
           || nowMicros - plan.startMicros > MIN_ACKNOWLEDGEMENT_TIMEOUT_MICROS) {
-        throw SubmissionGate.createUnavailableError();
+        throw health.createUnavailableError();
       }
       retrier.requireAvailableShards(plan.submit);
       if (!access.mayPropose(plan.submit) || !retrier.haveShardsAnswered(plan.submit)) {

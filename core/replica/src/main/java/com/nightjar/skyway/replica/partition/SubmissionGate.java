@@ -92,7 +92,7 @@ final class SubmissionGate {
           "too many plans wait to be applied behind an undecided one; the plan is not saved");
     }
     if (!health.isHealthy()) {
-      throw createUnavailableError();
+      throw health.createUnavailableError();
     }
     if (isExpired) {
       throw new RequestException(
@@ -151,12 +151,7 @@ final class SubmissionGate {
         ? new RequestException(
             ErrorCode.UNAVAILABLE,
             "the plan got no position before its filing deadline; this attempt is not saved")
-        : createUnavailableError();
-  }
-
-  static RequestException createUnavailableError() {
-    return new RequestException(
-        ErrorCode.UNAVAILABLE, "the node has no majority or is catching up; the plan is not saved");
+        : health.createUnavailableError();
   }
 
   private void requireSpace(

@@ -31,12 +31,6 @@ final class AdmissionPolicy {
   /** The group counts as congested for this long after its last delay. */
   private static final long GROUP_CONGESTION_TIMEOUT_MICROS = 3_000_000;
 
-  /**
-   * Once requests have waited this long in the sockets, an overloaded node cannot afford even the
-   * first refusals of operators that ignore {@code Retry-After}.
-   */
-  private static final long SATURATED_READ_DELAY_MICROS = 100_000;
-
   /** The retries of an overload are expected for this long after it. */
   private static final long RETRY_PERIOD_MICROS = 5_000_000;
 
@@ -50,7 +44,10 @@ final class AdmissionPolicy {
   private long intervalStartMicros;
   private long groupCongestionEndMicros;
   private long retryPeriodEndMicros;
-  private boolean isApiSaturated;
+
+  /** Whether this overload has refused most requests, so that even first retries cost too much. */
+  private boolean isSevereOverload;
+
   private long refusalCount;
   private long intervalStartRefusalCount;
 
@@ -77,7 +74,8 @@ final class AdmissionPolicy {
     long timeoutMicros = getTimeoutMicros(request);
     boolean wouldExpire =
         timeoutMicros < QUEUE_TIMEOUT_MICROS
-            && queue.getFlowWaitMicros(request, nowMicros) > timeoutMicros / 2;
+            ? queue.getFlowWaitMicros(request, nowMicros) > timeoutMicros / 2
+ : queue.predictWaitMicros(request, timeoutMicros / 2, nowMicros) > timeoutMicros * 7 / 8;
     return wouldExpire || !queue.offerRequest(request) ? rejectRequest(request, nowMicros) : null;
   }
 
@@ -114,8 +112,6 @@ final class AdmissionPolicy {
     updateRates(usage, load, readDelayMicros, nowMicros);
     queue.cancelDebts(
         nodeController.isDelayBelowTarget(), linkController.isBacklogBelowTarget(), nowMicros);
-    isApiSaturated =
- nodeController.isOverloaded() && (isApiSaturated || readDelayMicros > SATURATED_READ_DELAY_MICROS);
     queue.expireRequests(
         request -> nowMicros - request.arrivalMicros > getTimeoutMicros(request),
         request -> {
@@ -123,7 +119,9 @@ final class AdmissionPolicy {
             request.sendRefusal();
           }
         });
-    pacer.updateRate(hasSpareCapacity(usage, load), nodeController.getStartedRate());
+    pacer.updateRate(hasSpareCapacity(usage, nowMicros), nodeController.getStartedRate());
+    isSevereOverload =
+ nodeController.isOverloaded() && (isSevereOverload || refusalCount - intervalStartRefusalCount > usage.arrivalCount / 2);
     intervalStartRefusalCount = refusalCount;
   }
 
@@ -185,10 +183,11 @@ final class AdmissionPolicy {
   }
 
   /** Returns whether more retries would be accepted, at this node or at the others. */
-  private boolean hasSpareCapacity(Usage usage, NodeLoad load) {
+  private boolean hasSpareCapacity(Usage usage, long nowMicros) {
+    long uncongestedMicros = nowMicros - groupCongestionEndMicros + GROUP_CONGESTION_TIMEOUT_MICROS;
     return refusalCount - intervalStartRefusalCount <= usage.startedCost / 10
-        || (load.groupDelayMicros() < GROUP_CONGESTION_MICROS / 2
-            && intervalStartMicros < groupCongestionEndMicros
+        || (uncongestedMicros >= 2 * Usage.INTERVAL_MICROS
+            && uncongestedMicros < GROUP_CONGESTION_TIMEOUT_MICROS
             && !linkController.isOverloaded());
   }
 
@@ -216,7 +215,7 @@ final class AdmissionPolicy {
     request.rejectRequest(refusal);
     if (retryDetector.detectEarlyRetry(
         request, /* permitsFailover= */ refusal == Refusal.NODE_OVERLOADED)
- || (isApiSaturated && refusal == Refusal.SHARE_EXCEEDED && retryDetector.ignoresRetryAfter(request.operator, nowMicros))) {
+ || (isSevereOverload && refusal == Refusal.SHARE_EXCEEDED && retryDetector.ignoresRetryAfter(request.operator, nowMicros))) {
       pacer.addRefusal(request);
       return null;
     }

@@ -66,6 +66,10 @@ final class FairQueue {
     long queuedBytes;
     double finishTag;
 
+    // Since the flow was last empty.
+    long backlogStartMicros;
+    long startedCount;
+
     /** The key among the waiting flows, which a later charge must not change. */
     double startTag;
 
@@ -149,6 +153,13 @@ final class FairQueue {
     return getFlow(request).getWaitMicros(nowMicros);
   }
 
+  /** Returns the wait at the flow's mean rate, or 0 if its backlog is younger than {@code minAgeMicros}. */
+  long predictWaitMicros(QueuedRequest request, long minAgeMicros, long nowMicros) {
+    Flow flow = getFlow(request);
+    long ageMicros = nowMicros - flow.backlogStartMicros;
+    return ageMicros < minAgeMicros ? 0 : ageMicros * flow.requests.size() / (flow.startedCount + 1);
+  }
+
   /** Returns false if the request's flow already holds as many bytes as remain free. */
   boolean offerRequest(QueuedRequest request) {
     usage.hasQueuedArrival = true;
@@ -159,6 +170,8 @@ final class FairQueue {
     }
     flow.requests.add(request);
     if (flow.requests.size() == 1) {
+      flow.backlogStartMicros = request.arrivalMicros;
+      flow.startedCount = 0;
       scheduleFlow(flow);
     }
     flow.queuedBytes += byteCount;
@@ -229,6 +242,7 @@ final class FairQueue {
                 : flow.requests.removeFirst();
         releaseBytes(flow, request);
         chargeRequest(flow, request.byteCount, request.isSubmission);
+        flow.startedCount++;
         request.startRequest();
       }
       if (!flow.requests.isEmpty()) {

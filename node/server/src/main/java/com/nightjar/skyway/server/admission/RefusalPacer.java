@@ -24,6 +24,7 @@ final class RefusalPacer {
   /** The increase in one interval, as a share of the cost that starts. */
   private static final double INCREASE_SHARE = 0.05;
 
+  private static final double MAX_SHARE = 1.5;
   private static final double DECREASE_FACTOR = 0.9;
 
   private final Queue<QueuedRequest> requests =
@@ -47,7 +48,7 @@ final class RefusalPacer {
   void updateRate(boolean hasSpareCapacity, double startedRate) {
     rate =
         hasSpareCapacity && !requests.isEmpty()
-            ? rate + INCREASE_SHARE * Math.max(startedRate, rate)
+            ? Math.min(rate + INCREASE_SHARE * startedRate, MIN_RATE + MAX_SHARE * startedRate)
             : Math.max(MIN_RATE, rate * DECREASE_FACTOR);
   }
 

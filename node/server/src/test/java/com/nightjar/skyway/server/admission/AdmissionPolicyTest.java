@@ -30,6 +30,7 @@ final class AdmissionPolicyTest {
   private final List<Long> delaysMicros = new ArrayList<>();
   private final Deque<Request> unparsedRequests = new ArrayDeque<>();
   private int nowMillis;
+  private long readDelayMicros;
   private double backlog;
   private double utilization;
   private boolean isPaused;
@@ -181,6 +182,34 @@ final class AdmissionPolicyTest {
   }
 
   @Test
+  void refusesLastingExcessOfOneOperatorAtArrival() {
+    policy.setQuotaRates(Map.of("limited", 100L));
+
+    runLoad(30_000, _ -> sendRequest("limited", 1));
+
+    assertThat(requests)
+        .filteredOn(request -> request.arrivalMillis > 5_000 && request.error != null)
+        .hasSizeGreaterThan(20_000)
+        .allMatch(request -> request.isRefusalSent && request.latencyMillis == 0);
+  }
+
+  @Test
+  void keepsItsRateWhenRefusingCannotEmptyTheSockets() {
+    List<Double> rates = new ArrayList<>();
+
+    runLoad(
+        16_000,
+        millis -> {
+          readDelayMicros = millis > 6_000 ? 300_000 : 0;
+          sendRush(millis > 5_500 ? 30 : 10);
+          rates.add(policy.getRates().nodeRate());
+        });
+
+    assertThat(rates.get(8_000)).isBetween(14_000.0, 16_000.0);
+    assertThat(rates.subList(11_000, 16_000)).allMatch(rate -> rate > 28_000);
+  }
+
+  @Test
   void chargesCostThatIsKnownAfterParsing() {
     runLoad(
         6_000,
@@ -306,7 +335,7 @@ final class AdmissionPolicyTest {
       if (getNowMicros() % Usage.INTERVAL_MICROS == 0) {
         long delayMicros = delaysMicros.get(Math.max(0, nowMillis - FEEDBACK_MILLIS));
         policy.recordLoad(
-            new NodeLoad(delayMicros, isGroupDelayed ? delayMicros : 0, utilization), 0,
+            new NodeLoad(delayMicros, isGroupDelayed ? delayMicros : 0, utilization), readDelayMicros,
             getNowMicros());
       }
       policy.pollRequests(getNowMicros());

@@ -43,13 +43,11 @@ final class SurgeTest {
                 operation -> isInSurge(operation.startMillis),
                 operation -> operation.attemptLatencyMillis))
         .isLessThan(300);
-    assertThat(
-            computePercentile(
-                all,
-                99,
-                operation -> operation.firstRefusalDelayMillis >= 0,
-                operation -> operation.firstRefusalDelayMillis))
-        .isLessThan(100);
+    if (rule == RetryRule.NEVER || rule == RetryRule.AFTER_RETRY_AFTER) {
+      assertThat(computePercentile(all, 99, operation -> operation.firstRefusalDelayMillis >= 0, operation -> operation.maxRefusalDelayMillis))
+          .isLessThan(100);
+    }
+    assertThat(all.stream().mapToLong(operation -> operation.attemptCount).sum()).isLessThan(4L * all.size());
     assertThat(
             all.stream()
                 .filter(operation -> operation.isUrgent || operation.dueMillis > normalMillis)

@@ -17,8 +17,6 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
-import java.util.function.LongSupplier;
-import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the {@link AdmissionPolicy} for all API threads. It is thread-safe. */
@@ -68,10 +66,10 @@ public final class AdmissionGate implements AutoCloseable {
         .register(registry);
   }
 
-  /** Starts the thread that measures the load and starts the queued requests. {@code readDelayProbe} gives the microseconds for which requests wait in the sockets, and {@code loadProbe} gets the least delay to report. */
-  public synchronized void startControl(LongSupplier readDelayProbe, LongFunction<NodeLoad> loadProbe) {
+  /** Starts the thread that measures the load and starts the queued requests. */
+  public synchronized void startControl(Supplier<NodeLoad> loadProbe) {
     controlThread =
-        Thread.ofPlatform().name("admission").daemon().start(() -> runControl(readDelayProbe, loadProbe));
+        Thread.ofPlatform().name("admission").daemon().start(() -> runControl(loadProbe));
   }
 
   /** Adopts the operators' request rates, if {@code configuration} is new. */
@@ -157,14 +155,11 @@ public final class AdmissionGate implements AutoCloseable {
     policy.refuseAllRequests();
   }
 
-  private void runControl(LongSupplier readDelayProbe, LongFunction<NodeLoad> loadProbe) {
+  private void runControl(Supplier<NodeLoad> loadProbe) {
     long measurementMicros = getNowMicros() + Usage.INTERVAL_MICROS;
     while (true) {
 
-      boolean isMeasurementDue = getNowMicros() >= measurementMicros;
-      long readDelayMicros = isMeasurementDue ? readDelayProbe.getAsLong() : 0;
-      // The peers must learn that this node is congested, but cannot empty its sockets.
-      NodeLoad load = isMeasurementDue ? loadProbe.apply(Math.min(readDelayMicros, AdmissionPolicy.GROUP_CONGESTION_MICROS)) : null;
+      NodeLoad load = getNowMicros() >= measurementMicros ? loadProbe.get() : null;
       long sleepMicros;
       synchronized (this) {
         if (isClosed) {
@@ -173,7 +168,7 @@ public final class AdmissionGate implements AutoCloseable {
         long nowMicros = getNowMicros();
         if (load != null) {
           linkBacklogMicros = load.linkBacklogMicros();
-          policy.recordLoad(load, readDelayMicros, nowMicros);
+          policy.recordLoad(load, nowMicros);
           measurementMicros = nowMicros + Usage.INTERVAL_MICROS;
         }
         isPolling = policy.pollRequests(nowMicros);

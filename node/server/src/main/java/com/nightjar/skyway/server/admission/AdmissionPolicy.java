@@ -26,7 +26,7 @@ final class AdmissionPolicy {
   private static final long OWN_DELAY_ALLOWANCE_MICROS = 600_000;
 
   /** The shortest delay that peers report. */
-  static final long GROUP_CONGESTION_MICROS = 20_000;
+  private static final long GROUP_CONGESTION_MICROS = 20_000;
 
   /** The group counts as congested for this long after its last delay. */
   private static final long GROUP_CONGESTION_TIMEOUT_MICROS = 3_000_000;
@@ -104,12 +104,12 @@ final class AdmissionPolicy {
   }
 
   /** Is called about once in each {@link Usage#INTERVAL_MICROS}. */
-  void recordLoad(NodeLoad load, long readDelayMicros, long nowMicros) {
+  void recordLoad(NodeLoad load, long nowMicros) {
     Usage usage = queue.finishInterval();
     usage.elapsedSeconds = (nowMicros - intervalStartMicros) / 1e6;
     usage.hasDelayedRefusals = pacer.getDelayedCount() > 0;
     intervalStartMicros = nowMicros;
-    updateRates(usage, load, readDelayMicros, nowMicros);
+    updateRates(usage, load, nowMicros);
     queue.cancelDebts(
         nodeController.isDelayBelowTarget(), linkController.isBacklogBelowTarget(), nowMicros);
     queue.expireRequests(
@@ -157,7 +157,7 @@ final class AdmissionPolicy {
     return pacer.getDelayedCount();
   }
 
-  private void updateRates(Usage usage, NodeLoad load, long readDelayMicros, long nowMicros) {
+  private void updateRates(Usage usage, NodeLoad load, long nowMicros) {
     // The operator rate contains the burst of a single operator.
     surgeDetector.recordArrivals(
         usage.arrivalCount - usage.maxOperatorArrivalCount, usage.elapsedSeconds);
@@ -166,7 +166,6 @@ final class AdmissionPolicy {
     nodeController.updateRate(
         usage,
         Math.max(load.delayMicros() - allowanceMicros, load.groupDelayMicros()),
-        readDelayMicros - allowanceMicros / 4,
         load.utilization(),
         isSurge);
     long lastingDelayMicros =

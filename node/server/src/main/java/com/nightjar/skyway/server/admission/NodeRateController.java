@@ -26,7 +26,6 @@ final class NodeRateController {
   private static final int OVERLOAD_INTERVAL_COUNT = 100;
 
   private static final int SURGE_OVERLOAD_INTERVAL_COUNT = 6;
-  private static final int MAX_UNREAD_INTERVAL_COUNT = 120;
 
   // The delay's slope is about the logarithm of load over capacity. With a feedback latency of
   // 150 ms, these gains damp it almost critically.
@@ -37,11 +36,9 @@ final class NodeRateController {
   private double rate = Rates.UNLIMITED;
   private double meanRate;
   private double slowMeanRate;
-  private double peakRate;
   private double previousDelaySeconds;
   private double onsetDelaySeconds;
   private int congestedIntervalCount;
-  private int unreadIntervalCount;
   private int limitedIntervalCount;
   private int unlimitedIntervalCount;
   private boolean isOverloaded;
@@ -64,18 +61,13 @@ final class NodeRateController {
     return previousDelaySeconds < getTargetSeconds(rate);
   }
 
-  /** {@code delayMicros} is the queueing delay after admission, and {@code readDelayMicros} that before. */
-  void updateRate(Usage usage, long delayMicros, long readDelayMicros, double utilization, boolean isSurge) {
+  void updateRate(Usage usage, long delayMicros, double utilization, boolean isSurge) {
     double startedRate = usage.startedCost / usage.elapsedSeconds;
     meanRate += SMOOTHING_FACTOR * (startedRate - meanRate);
     slowMeanRate += SLOW_SMOOTHING_FACTOR * (startedRate - slowMeanRate);
-    double delaySeconds = Math.max(delayMicros, readDelayMicros) / 1e6;
-    peakRate = Math.max(meanRate, isOverloaded ? peakRate : peakRate * (1 - SLOW_SMOOTHING_FACTOR));
-    unreadIntervalCount = readDelayMicros / 1e6 > MIN_START_DELAY_SECONDS ? unreadIntervalCount + 1 : 0;
+    double delaySeconds = delayMicros / 1e6;
     if (rate != Rates.UNLIMITED) {
-      double minRate = delayMicros / 1e6 < getTargetSeconds(rate) ? getMinRateForReadDelay() : 0;
       steerRate(delaySeconds, utilization);
-      rate = Math.max(rate, minRate);
       detectOverload(usage, delaySeconds, isSurge);
     } else if (isSurge && delaySeconds > getTargetSeconds(meanRate)) {
       rate = Math.max(MIN_RATE, slowMeanRate);
@@ -83,15 +75,6 @@ final class NodeRateController {
       detectCongestion(delaySeconds);
     }
     previousDelaySeconds = delaySeconds;
-  }
-
-  /**
-   * Half of the peak rate may be given up to empty the sockets. If that fails, refusals alone saturate
-   * the API, and the backlog drains soonest at the full rate.
-   */
-  private double getMinRateForReadDelay() {
-    return Math.min(
-        unreadIntervalCount < MAX_UNREAD_INTERVAL_COUNT ? peakRate / 2 : peakRate, rate * Math.exp(MAX_LOG_STEP / 4));
   }
 
   private void detectCongestion(double delaySeconds) {

@@ -44,7 +44,6 @@ public final class ApiServer implements AutoCloseable {
   private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(10);
 
   private final ApiServices services;
-  private final ReadBacklogMeter readBacklog = new ReadBacklogMeter();
   private final ApiEventLoops eventLoops;
 
   /**
@@ -152,7 +151,7 @@ public final class ApiServer implements AutoCloseable {
     ThreadCountController threads = new ThreadCountController(eventLoops.executorCount());
     services
         .admission()
-        .startControl(readBacklog::takeDelayMicros, reportedDelayMicros -> {
+        .startControl(() -> {
           NodeLoad load = probe.measureLoad();
           // A batch of verdicts ends the interval early, which aligns the polls with the
           // protocol's.
@@ -162,7 +161,7 @@ public final class ApiServer implements AutoCloseable {
                       services.replica().getStatus().replication().pollIntervals().commitMicros())
                   * 5
                   / 4);
-          return services.replica().measureLoad(new NodeLoad(Math.max(load.delayMicros(), reportedDelayMicros), 0, load.utilization()));
+          return services.replica().measureLoad(load);
         });
   }
 
@@ -182,7 +181,7 @@ public final class ApiServer implements AutoCloseable {
                     services,
                     new Router(
                         services, registry, eventLoops.getHttpLimit(), new RequestLog(logger)),
-openChannels, readBacklog))
+                    openChannels))
             .bind(services.config().listenHost(), node.apiPort())
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {

@@ -30,7 +30,6 @@ final class AdmissionPolicyTest {
   private final List<Long> delaysMicros = new ArrayList<>();
   private final Deque<Request> unparsedRequests = new ArrayDeque<>();
   private int nowMillis;
-  private long readDelayMicros;
   private double backlog;
   private double utilization;
   private boolean isPaused;
@@ -194,22 +193,6 @@ final class AdmissionPolicyTest {
   }
 
   @Test
-  void keepsItsRateWhenRefusingCannotEmptyTheSockets() {
-    List<Double> rates = new ArrayList<>();
-
-    runLoad(
-        16_000,
-        millis -> {
-          readDelayMicros = millis > 6_000 ? 300_000 : 0;
-          sendRush(millis > 5_500 ? 30 : 10);
-          rates.add(policy.getRates().nodeRate());
-        });
-
-    assertThat(rates.get(8_000)).isBetween(14_000.0, 16_000.0);
-    assertThat(rates.subList(11_000, 16_000)).allMatch(rate -> rate > 28_000);
-  }
-
-  @Test
   void chargesCostThatIsKnownAfterParsing() {
     runLoad(
         6_000,
@@ -335,7 +318,7 @@ final class AdmissionPolicyTest {
       if (getNowMicros() % Usage.INTERVAL_MICROS == 0) {
         long delayMicros = delaysMicros.get(Math.max(0, nowMillis - FEEDBACK_MILLIS));
         policy.recordLoad(
-            new NodeLoad(delayMicros, isGroupDelayed ? delayMicros : 0, utilization), readDelayMicros,
+            new NodeLoad(delayMicros, isGroupDelayed ? delayMicros : 0, utilization),
             getNowMicros());
       }
       policy.pollRequests(getNowMicros());

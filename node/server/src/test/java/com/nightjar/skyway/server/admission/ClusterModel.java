@@ -149,7 +149,7 @@ final class ClusterModel {
         measurementMillis = nowMillis;
         long groupDelayMicros = groupDelaysMicros.get(Math.max(0, nowMillis - REPORT_MILLIS));
         policy.recordLoad(
-            new NodeLoad(getDelayMicros(), groupDelayMicros, 0.5), 0, 1_000L * nowMillis);
+            new NodeLoad(getDelayMicros(), groupDelayMicros, 0.5), 1_000L * nowMillis);
       }
       policy.pollRequests(1_000L * nowMillis);
     }

@@ -80,7 +80,7 @@ final class LinkRateTest {
       backlogsMicros.add((long) (1_000 * unsentCount / capacityPerMilli));
       if (nowMicros % Usage.INTERVAL_MICROS == 0) {
         long backlogMicros = backlogsMicros.get(Math.max(0, nowMillis - FEEDBACK_MILLIS));
-        policy.recordLoad(new NodeLoad(0, 0, 0, backlogMicros), 0, nowMicros);
+        policy.recordLoad(new NodeLoad(0, 0, 0, backlogMicros), nowMicros);
       }
       policy.pollRequests(nowMicros);
     }

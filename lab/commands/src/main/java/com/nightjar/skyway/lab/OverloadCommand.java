@@ -2,9 +2,9 @@ package com.nightjar.skyway.lab;
 
 import com.nightjar.skyway.bench.cluster.ProcessCluster;
 import com.nightjar.skyway.bench.cluster.SystemUnderTest;
+import com.nightjar.skyway.bench.overload.Disturbance;
+import com.nightjar.skyway.bench.overload.OverloadBenchmark;
 import com.nightjar.skyway.model.PlanValidator;
-import com.nightjar.skyway.model.ReferenceNetwork;
-import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.workload.GeneratedWorkload;
 import com.nightjar.skyway.workload.Part;
@@ -13,20 +13,15 @@ import com.nightjar.skyway.workload.Workload;
 import com.nightjar.skyway.workload.WorkloadConfig;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Files;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
-
-import com.nightjar.skyway.bench.overload.Disturbance;
-import com.nightjar.skyway.bench.overload.OverloadBenchmark;
 
 /** Measures a surge or a failover. */
 @Command(
@@ -42,19 +37,32 @@ final class OverloadCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private LaunchOptions launch;
 
-  @Option(names = "--rate", description = "The usual operations a second. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--rate",
+      description = "The usual operations a second. Default: ${DEFAULT-VALUE}.")
   private int ratePerSecond = 40_000;
 
-  @Option(names = "--surge", paramLabel = "FACTOR", description = "Multiplies the rate during the disturbance. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--surge",
+      paramLabel = "FACTOR",
+      description = "Multiplies the rate during the disturbance. Default: ${DEFAULT-VALUE}.")
   private int surgeFactor = 1;
 
-  @Option(names = "--failed-regions", paramLabel = "N", description = "Pauses the N regions nearest to the middle one, which is dallas among 12. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--failed-regions",
+      paramLabel = "N",
+      description =
+          "Pauses the N regions nearest to the middle one, which is dallas among 12. Default: ${DEFAULT-VALUE}.")
   private int failedRegionCount;
 
-  @Option(names = "--warm-up-seconds", description = "The time before the disturbance. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--warm-up-seconds",
+      description = "The time before the disturbance. Default: ${DEFAULT-VALUE}.")
   private int warmUpSeconds = 15;
 
-  @Option(names = "--seed", description = "Equal seeds give equal workloads. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--seed",
+      description = "Equal seeds give equal workloads. Default: ${DEFAULT-VALUE}.")
   private long seed = 1;
 
   @Override
@@ -73,11 +81,14 @@ final class OverloadCommand implements Callable<Integer> {
             WorkloadConfig.DEFAULT_REMOTE_SHARE,
             regions,
             Part.WHOLE);
-    SystemUnderTest system = launch.createSkywaySystem("skyway", LaunchOptions.findOwnLauncher(), true, true);
+    SystemUnderTest system =
+        launch.createSkywaySystem("skyway", LaunchOptions.findOwnLauncher(), true, true);
     PrintWriter output = spec.commandLine().getOut();
     try (Workload workload = new GeneratedWorkload(rush);
         ProcessCluster cluster =
-            launch.prepareLauncher().startCluster(system, workload.getAirspace(), launch.getOutputDirectory())) {
+            launch
+                .prepareLauncher()
+                .startCluster(system, workload.getAirspace(), launch.getOutputDirectory())) {
       String report =
           new OverloadBenchmark(disturbance, failedRegionCount)
               .runBenchmark(cluster, workload, spec.commandLine().getErr()::println);

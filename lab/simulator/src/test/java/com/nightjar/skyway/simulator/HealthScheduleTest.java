@@ -105,6 +105,9 @@ final class HealthScheduleTest {
     script.getNode(0, 2).crashNode();
     script.cluster.getLoop().runFor(1_000_000);
     assertThat(node.getProcess().getStatus().healthProblem()).isEqualTo("it reaches no majority");
+    var exchange = script.sendPlan(node, script.createFlight(1, script.getCell(0)));
+    assertThat(script.awaitError(exchange)).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(exchange.error).hasMessage("the node has no majority; the plan is not saved");
   }
 
   private void setDiskLevel(int region, MemoryLevel level) {

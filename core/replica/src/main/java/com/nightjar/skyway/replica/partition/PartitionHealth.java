@@ -1,12 +1,12 @@
 package com.nightjar.skyway.replica.partition;
 
+import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.replica.NodeStatus;
 import com.nightjar.skyway.replica.status.ClockLag;
 import com.nightjar.skyway.replica.status.SequencerReport;
 import com.nightjar.skyway.replica.status.StatusRegistry;
-import com.nightjar.skyway.model.ErrorCode;
 import java.util.function.LongSupplier;
 
 /** A partition's view of itself: the clocks, and whether it can serve. */
@@ -176,21 +176,28 @@ final class PartitionHealth {
 
   /** Returns the refusal of a plan that this serving partition could not propose. */
   RequestException createUnavailableError() {
-    return new RequestException(ErrorCode.UNAVAILABLE, describeUnavailability() + "; the plan is not saved");
+    return new RequestException(
+        ErrorCode.UNAVAILABLE, describeUnavailability() + "; the plan is not saved");
   }
 
   private String describeUnavailability() {
     // With a long backlog the sequencer drops frames, so a missing majority may be only its effect.
     if (queueDelayMicros > MAX_LAG_MICROS / 2) {
-      return "the node is overloaded: its deciding threads are " + queueDelayMicros / 1_000 + " ms behind its log";
+      return "the node is overloaded: its deciding threads are "
+          + queueDelayMicros / 1_000
+          + " ms behind its log";
     }
     if (!hasMajority()) {
       return "the node has no majority";
     }
     if (!isCurrent()) {
-      return "the node is catching up: it has applied its peers' logs only up to " + (getClockMicros() - getReachedMicros()) / 1_000 + " ms ago";
+      return "the node is catching up: it has applied its peers' logs only up to "
+          + (getClockMicros() - getReachedMicros()) / 1_000
+          + " ms ago";
     }
-    return isRejoining ? "the node is rejoining its shard group" : "the plan got no position in time";
+    return isRejoining
+        ? "the node is rejoining its shard group"
+        : "the plan got no position in time";
   }
 
   /** Returns why the node does not serve, or an empty string. */

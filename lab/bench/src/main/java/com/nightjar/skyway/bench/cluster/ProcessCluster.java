@@ -79,8 +79,12 @@ public final class ProcessCluster implements AutoCloseable {
     return isVerified == null ? "not verified" : isVerified ? "verified" : "VERIFICATION FAILED";
   }
 
-  /** Stops the processes of {@code nodes} for {@code duration}, and waits until all nodes are healthy. */
-  public void pauseNodes(List<Topology.Node> nodes, Duration duration) throws IOException, InterruptedException {
+  /**
+   * Stops the processes of {@code nodes} for {@code duration}, and waits until all nodes are
+   * healthy.
+   */
+  public void pauseNodes(List<Topology.Node> nodes, Duration duration)
+      throws IOException, InterruptedException {
     for (Topology.Node node : nodes) {
       processes.signalProcess(node.name(), "STOP");
     }

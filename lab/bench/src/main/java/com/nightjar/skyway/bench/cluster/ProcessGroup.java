@@ -47,7 +47,8 @@ final class ProcessGroup implements AutoCloseable {
   }
 
   void signalProcess(String name, String signalName) throws IOException, InterruptedException {
-    String command = "kill -%s %d".formatted(signalName, Objects.requireNonNull(processes.get(name)).pid());
+    String command =
+        "kill -%s %d".formatted(signalName, Objects.requireNonNull(processes.get(name)).pid());
     if (new ProcessBuilder("sh", "-c", command).inheritIO().start().waitFor() != 0) {
       throw new IOException("cannot send SIG%s to %s".formatted(signalName, name));
     }

@@ -47,7 +47,8 @@ final class SampleRecorder {
     }
     listener.onFinished(operation, sample.getOutcome(), latencyMicros);
     if (entry != null && sample.getOutcome() == Outcome.REFUSED) {
-      listener.onRefused(operation, Math.max(0, entry.exchange().endMicros() - sample.readyMicros()));
+      listener.onRefused(
+          operation, Math.max(0, entry.exchange().endMicros() - sample.readyMicros()));
     }
     recentFailure = sample.failure() == null ? recentFailure : sample.failure();
     if (isPlan) {

@@ -8,8 +8,8 @@ import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Reservation;
-import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.model.Topology;
+import com.nightjar.skyway.model.Window;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -26,10 +26,12 @@ record ClientProbe(TargetCluster cluster, int regionIndex, boolean filesEmergenc
   private static final int NOISE_DB = 60;
 
   /** Returns the latencies of the flights that were due during {@code disturbance}. */
-  Histogram measureLatencies(Instant startTime, Disturbance disturbance) throws InterruptedException {
+  Histogram measureLatencies(Instant startTime, Disturbance disturbance)
+      throws InterruptedException {
     Histogram latencies = new SynchronizedHistogram(3);
     long endMicros = 1_000_000L * (disturbance.startSeconds() + disturbance.durationSeconds());
-    try (SkywayClient client = SkywayClient.connect(cluster.createClientConfig(regionIndex, OPERATOR));
+    try (SkywayClient client =
+            SkywayClient.connect(cluster.createClientConfig(regionIndex, OPERATOR));
         ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       for (long atMicros = 0; atMicros < endMicros; atMicros += INTERVAL_MICROS) {
         Instant dueTime = startTime.plus(atMicros, ChronoUnit.MICROS);
@@ -59,9 +61,20 @@ record ClientProbe(TargetCluster cluster, int regionIndex, boolean filesEmergenc
 
   private Plan createFlight(Instant startTime, long index) {
     Topology.Region region = cluster.topology().regions().get(regionIndex);
-    long cell = Cells.H3.latLngToCell(region.latitude(), region.longitude(), cluster.airspace().getConfig().cellResolution());
+    long cell =
+        Cells.H3.latLngToCell(
+            region.latitude(), region.longitude(), cluster.airspace().getConfig().cellResolution());
     long startSeconds = startTime.plus(Duration.ofDays(20)).getEpochSecond() + 60 * index;
-    Reservation reservation = new Reservation(CellSet.of(cell), 1, Window.ofSeconds(startSeconds, startSeconds + 1));
-    return new Plan(OPERATOR, "flight-" + index, 1, NOISE_DB, filesEmergencies, List.of(reservation), List.of(), List.of());
+    Reservation reservation =
+        new Reservation(CellSet.of(cell), 1, Window.ofSeconds(startSeconds, startSeconds + 1));
+    return new Plan(
+        OPERATOR,
+        "flight-" + index,
+        1,
+        NOISE_DB,
+        filesEmergencies,
+        List.of(reservation),
+        List.of(),
+        List.of());
   }
 }

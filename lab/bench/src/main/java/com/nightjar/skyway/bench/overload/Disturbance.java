@@ -9,7 +9,8 @@ public record Disturbance(int startSeconds, int durationSeconds, double rateFact
 
   /** Returns the send time of the operation at {@code atMicros} of that workload. */
   long getSendMicros(long atMicros) {
-    double surgeMicros = Math.clamp(atMicros - startSeconds * 1e6, 0, durationSeconds * 1e6 * rateFactor);
+    double surgeMicros =
+        Math.clamp(atMicros - startSeconds * 1e6, 0, durationSeconds * 1e6 * rateFactor);
     return atMicros - Math.round(surgeMicros * (1 - 1 / rateFactor));
   }
 

@@ -34,22 +34,30 @@ public record OverloadBenchmark(Disturbance disturbance, int failedRegionCount) 
             .limit(failedRegionCount)
             .map(region -> topology.nodes().get(topology.getNodeIndex(0, region)))
             .toList();
-    OverloadReport report = new OverloadReport(disturbance, failedNodes.stream().map(Topology.Node::region).toList());
+    OverloadReport report =
+        new OverloadReport(disturbance, failedNodes.stream().map(Topology.Node::region).toList());
     ClientProbe probe = new ClientProbe(cluster.getTarget(), regionIndex, failedNodes.isEmpty());
     Instant startTime = Instant.now().plus(START_DELAY);
     try (ExecutorService executor = Executors.newFixedThreadPool(2)) {
-      Future<Histogram> probeLatencies = executor.submit(() -> probe.measureLatencies(startTime, disturbance));
+      Future<Histogram> probeLatencies =
+          executor.submit(() -> probe.measureLatencies(startTime, disturbance));
       Future<?> failure =
           executor.submit(() -> {
-            Thread.sleep(Duration.between(Instant.now(), startTime.plusSeconds(disturbance.startSeconds())));
+            Thread.sleep(
+                Duration.between(Instant.now(), startTime.plusSeconds(disturbance.startSeconds())));
             cluster.pauseNodes(failedNodes, Duration.ofSeconds(disturbance.durationSeconds()));
             return failedNodes;
           });
       LoadRunner.runWorkload(
-          cluster.getTarget(), new SurgeWorkload(workload, disturbance), createConfig(cluster, startTime), progress, report);
+          cluster.getTarget(),
+          new SurgeWorkload(workload, disturbance),
+          createConfig(cluster, startTime),
+          progress,
+          report);
       failure.get();
       return report.formatReport(
-          failedNodes.isEmpty() ? "Emergencies" : "A failed region's Java client", probeLatencies.get());
+          failedNodes.isEmpty() ? "Emergencies" : "A failed region's Java client",
+          probeLatencies.get());
     }
   }
 
@@ -58,11 +66,16 @@ public record OverloadBenchmark(Disturbance disturbance, int failedRegionCount) 
     return new LoadConfig(
         startTime,
         Duration.ofSeconds(disturbance.startSeconds()),
-        Duration.ofMillis(failedRegionCount == 0 ? LoadConfig.DEFAULT_OPERATION_TIMEOUT_MILLIS : LoadConfig.DEFAULT_ATTEMPT_TIMEOUT_MILLIS),
+        Duration.ofMillis(
+            failedRegionCount == 0
+                ? LoadConfig.DEFAULT_OPERATION_TIMEOUT_MILLIS
+                : LoadConfig.DEFAULT_ATTEMPT_TIMEOUT_MILLIS),
         Duration.ofMillis(failedRegionCount == 0 ? 0 : LoadConfig.DEFAULT_OPERATION_TIMEOUT_MILLIS),
-        Math.max(LoadConfig.getDefaultThreadCount(), Runtime.getRuntime().availableProcessors() / 4),
+        Math.max(
+            LoadConfig.getDefaultThreadCount(), Runtime.getRuntime().availableProcessors() / 4),
         LoadConfig.DEFAULT_MAX_CONNECTION_COUNT,
-        new LoadConfig.Sending(/* usesHttp2= */ true, LoadConfig.Sending.DEFAULT_BATCH_INTERVAL_MICROS, 0),
+        new LoadConfig.Sending(
+            /* usesHttp2= */ true, LoadConfig.Sending.DEFAULT_BATCH_INTERVAL_MICROS, 0),
         Duration.ZERO,
         cluster.getHistoryFile());
   }

@@ -29,7 +29,8 @@ final class OverloadReport implements OperationListener {
     if (!isMeasured(operation) || outcome == Outcome.SKIPPED) {
       return;
     }
-    if (outcome == Outcome.ANSWERED && disturbance.containsTime(operation.atMicros() + latencyMicros)) {
+    if (outcome == Outcome.ANSWERED
+        && disturbance.containsTime(operation.atMicros() + latencyMicros)) {
       decidedCount++;
     }
     if (outcome != Outcome.REFUSED && disturbance.containsTime(operation.atMicros())) {
@@ -57,7 +58,8 @@ final class OverloadReport implements OperationListener {
         "The last plan that was refused or took over %d ms was due %d ms after the disturbance's end"
             .formatted(
                 SLOW_MICROS / 1_000,
-                lastAbnormalMicros / 1_000 - 1_000L * (disturbance.startSeconds() + disturbance.durationSeconds())));
+                lastAbnormalMicros / 1_000
+                    - 1_000L * (disturbance.startSeconds() + disturbance.durationSeconds())));
   }
 
   private boolean isMeasured(Operation operation) {

@@ -24,9 +24,18 @@ record SurgeWorkload(Workload source, Disturbance surge) implements Workload {
     return switch (source.readOperation()) {
       case null -> null;
       case Operation.Submit submit ->
-          new Operation.Submit(surge.getSendMicros(submit.atMicros()), submit.region(), submit.plan(), submit.targetReferences());
+          new Operation.Submit(
+              surge.getSendMicros(submit.atMicros()),
+              submit.region(),
+              submit.plan(),
+              submit.targetReferences());
       case Operation.Read read ->
-          new Operation.Read(surge.getSendMicros(read.atMicros()), read.region(), read.operator(), read.cells(), read.window());
+          new Operation.Read(
+              surge.getSendMicros(read.atMicros()),
+              read.region(),
+              read.operator(),
+              read.cells(),
+              read.window());
     };
   }
 }

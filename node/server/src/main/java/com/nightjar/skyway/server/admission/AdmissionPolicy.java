@@ -75,7 +75,8 @@ final class AdmissionPolicy {
     boolean wouldExpire =
         timeoutMicros < QUEUE_TIMEOUT_MICROS
             ? queue.getFlowWaitMicros(request, nowMicros) > timeoutMicros / 2
- : queue.predictWaitMicros(request, timeoutMicros / 2, nowMicros) > timeoutMicros * 7 / 8;
+            : queue.predictWaitMicros(request, timeoutMicros / 2, nowMicros)
+                > timeoutMicros * 7 / 8;
     return wouldExpire || !queue.offerRequest(request) ? rejectRequest(request, nowMicros) : null;
   }
 
@@ -121,7 +122,9 @@ final class AdmissionPolicy {
         });
     pacer.updateRate(hasSpareCapacity(usage, nowMicros), nodeController.getStartedRate());
     isSevereOverload =
- nodeController.isOverloaded() && (isSevereOverload || refusalCount - intervalStartRefusalCount > usage.arrivalCount / 2);
+        nodeController.isOverloaded()
+            && (isSevereOverload
+                || refusalCount - intervalStartRefusalCount > usage.arrivalCount / 2);
     intervalStartRefusalCount = refusalCount;
   }
 
@@ -213,8 +216,10 @@ final class AdmissionPolicy {
             : Refusal.SHARE_EXCEEDED;
     request.rejectRequest(refusal);
     if (retryDetector.detectEarlyRetry(
-        request, /* permitsFailover= */ refusal == Refusal.NODE_OVERLOADED)
- || (isSevereOverload && refusal == Refusal.SHARE_EXCEEDED && retryDetector.ignoresRetryAfter(request.operator, nowMicros))) {
+            request, /* permitsFailover= */ refusal == Refusal.NODE_OVERLOADED)
+        || (isSevereOverload
+            && refusal == Refusal.SHARE_EXCEEDED
+            && retryDetector.ignoresRetryAfter(request.operator, nowMicros))) {
       pacer.addRefusal(request);
       return null;
     }

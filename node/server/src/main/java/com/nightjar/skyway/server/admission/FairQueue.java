@@ -66,7 +66,7 @@ final class FairQueue {
     long queuedBytes;
     double finishTag;
 
-    // Since the flow was last empty.
+    // Since the flow was last empty, or a quota changed.
     long backlogStartMicros;
     long startedCount;
 
@@ -76,6 +76,11 @@ final class FairQueue {
     Flow(Account account, double weight) {
       this.account = account;
       this.weight = weight;
+    }
+
+    void restartRateMeasurement() {
+      backlogStartMicros = requests.getLast().arrivalMicros;
+      startedCount = 0;
     }
 
     long getWaitMicros(long nowMicros) {
@@ -120,6 +125,8 @@ final class FairQueue {
     quotaRateByOperator = rateByOperator;
     accountByOperator.forEach(
         (operator, account) -> account.limits.setQuotaRate(rateByOperator.get(operator)));
+    readFlows.forEach(Flow::restartRateMeasurement);
+    submissionFlows.forEach(Flow::restartRateMeasurement);
   }
 
   long getQueuedBytes() {
@@ -153,11 +160,16 @@ final class FairQueue {
     return getFlow(request).getWaitMicros(nowMicros);
   }
 
-  /** Returns the wait at the flow's mean rate, or 0 if its backlog is younger than {@code minAgeMicros}. */
+  /**
+   * Returns the wait at the flow's mean rate, or 0 if its backlog is younger than {@code
+   * minAgeMicros}.
+   */
   long predictWaitMicros(QueuedRequest request, long minAgeMicros, long nowMicros) {
     Flow flow = getFlow(request);
     long ageMicros = nowMicros - flow.backlogStartMicros;
-    return ageMicros < minAgeMicros ? 0 : ageMicros * flow.requests.size() / (flow.startedCount + 1);
+    return ageMicros < minAgeMicros
+        ? 0
+        : ageMicros * flow.requests.size() / (flow.startedCount + 1);
   }
 
   /** Returns false if the request's flow already holds as many bytes as remain free. */
@@ -170,8 +182,7 @@ final class FairQueue {
     }
     flow.requests.add(request);
     if (flow.requests.size() == 1) {
-      flow.backlogStartMicros = request.arrivalMicros;
-      flow.startedCount = 0;
+      flow.restartRateMeasurement();
       scheduleFlow(flow);
     }
     flow.queuedBytes += byteCount;

@@ -6,7 +6,7 @@ abstract class QueuedRequest {
   final int byteCount;
   final boolean isSubmission;
   final boolean isUrgent;
-  final int fingerprint;
+  final long fingerprint;
   final int source;
 
   /** Is set by {@link AdmissionPolicy#queueRequest}. */
@@ -17,7 +17,7 @@ abstract class QueuedRequest {
     byteCount = content.getByteCount();
     isSubmission = content.isSubmission();
     isUrgent = content.isUrgent();
-    fingerprint = 31 * content.computeFingerprint() + operator.hashCode();
+    fingerprint = RetryDetector.computeFingerprint(operator, content);
     source = RetryDetector.computeSource(operator, content);
   }
 

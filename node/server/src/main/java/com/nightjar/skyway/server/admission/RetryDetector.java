@@ -1,7 +1,8 @@
 package com.nightjar.skyway.server.admission;
 
 /**
- * Recognizes the retries that did not wait for {@code Retry-After}, and the operators that send them.
+ * Recognizes the retries that did not wait for {@code Retry-After}, and the operators that send
+ * them.
  *
  * <p>One that returns to this node has the fingerprint of a recent refusal. One that comes from
  * another region has no mark, but belongs to a <em>source</em>, an area of about 90,000 km², whose
@@ -67,6 +68,11 @@ final class RetryDetector {
     return computeIndex(cell == 0 ? operator.hashCode() : cell & AREA_MASK, SOURCE_BITS);
   }
 
+  static long computeFingerprint(String operator, RequestContent content) {
+    return (((long) operator.hashCode() << Integer.SIZE) + content.computeFingerprint())
+        * HASH_MULTIPLIER;
+  }
+
   /** Counts a request that arrived without an overload. */
   void recordUsualRequest(int source) {
     usualRequests.countRequest(source);
@@ -74,9 +80,9 @@ final class RetryDetector {
 
   /** Must be called once for each refused request. After a 503, a failover need not wait. */
   boolean detectEarlyRetry(QueuedRequest request, boolean permitsFailover) {
-    long refusal = refusals[computeIndex(request.fingerprint, FINGERPRINT_BITS)];
+    long refusal = refusals[getRefusalIndex(request)];
     boolean isEarly =
-        (int) (refusal >> Integer.SIZE) == request.fingerprint
+        (int) (refusal >> Integer.SIZE) == (int) request.fingerprint
             ? (int) (request.arrivalMicros / 1_000) - (int) refusal < MIN_RETRY_MILLIS
             : !permitsFailover && exceedsUsualShare(request.source);
     int index = computeIndex(request.operator.hashCode(), OPERATOR_BITS);
@@ -92,14 +98,18 @@ final class RetryDetector {
   }
 
   void recordSentRefusal(QueuedRequest request, long nowMicros) {
-    refusals[computeIndex(request.fingerprint, FINGERPRINT_BITS)] =
-        ((long) request.fingerprint << Integer.SIZE) | Integer.toUnsignedLong((int) (nowMicros / 1_000));
+    refusals[getRefusalIndex(request)] =
+        (request.fingerprint << Integer.SIZE) | Integer.toUnsignedLong((int) (nowMicros / 1_000));
   }
 
   private boolean exceedsUsualShare(int source) {
     refusedRequests.countRequest(source);
     return (refusedRequests.counts[source] - COUNT_TOLERANCE) * usualRequests.totalCount
         > MAX_SHARE_FACTOR * usualRequests.counts[source] * refusedRequests.totalCount;
+  }
+
+  private static int getRefusalIndex(QueuedRequest request) {
+    return (int) (request.fingerprint >>> (Long.SIZE - FINGERPRINT_BITS));
   }
 
   private static int computeIndex(long key, int bitCount) {

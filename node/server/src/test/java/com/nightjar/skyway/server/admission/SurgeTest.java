@@ -44,10 +44,16 @@ final class SurgeTest {
                 operation -> operation.attemptLatencyMillis))
         .isLessThan(300);
     if (rule == RetryRule.NEVER || rule == RetryRule.AFTER_RETRY_AFTER) {
-      assertThat(computePercentile(all, 99, operation -> operation.firstRefusalDelayMillis >= 0, operation -> operation.maxRefusalDelayMillis))
+      assertThat(
+              computePercentile(
+                  all,
+                  99,
+                  operation -> operation.firstRefusalDelayMillis >= 0,
+                  operation -> operation.maxRefusalDelayMillis))
           .isLessThan(100);
     }
-    assertThat(all.stream().mapToLong(operation -> operation.attemptCount).sum()).isLessThan(4L * all.size());
+    assertThat(all.stream().mapToLong(operation -> operation.attemptCount).sum())
+        .isLessThan(4L * all.size());
     assertThat(
             all.stream()
                 .filter(operation -> operation.isUrgent || operation.dueMillis > normalMillis)

@@ -31,12 +31,14 @@ final class WriteSummaryTest {
           false | false | {"plan": {"reference": "emergency"}, "coordinates": {"emergency": true}}
           false | false | {"replaces": ["a"
           """)
-  void derivesUrgencyFromEffectsAndNotFromLabels(boolean isUrgent, boolean isAmendment, String json) {
+  void derivesUrgencyFromEffectsAndNotFromLabels(
+      boolean isUrgent, boolean isAmendment, String json) {
     byte[] body =
         json.replace("NOW", "\"" + NOW + "\"")
             .replace("LATER", "\"" + NOW.plusSeconds(600) + "\"")
             .getBytes(StandardCharsets.UTF_8);
 
-    assertThat(WriteSummary.readJson(body, body.length, isAmendment).isUrgent(NOW)).isEqualTo(isUrgent);
+    assertThat(WriteSummary.readJson(body, body.length, isAmendment).isUrgent(NOW))
+        .isEqualTo(isUrgent);
   }
 }

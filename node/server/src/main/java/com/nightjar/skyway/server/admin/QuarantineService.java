@@ -133,8 +133,9 @@ public final class QuarantineService {
             .runQuery(context.withConsistency(Consistency.LATEST), new Query.PlanById(id))
             .thenCompose(result -> {
               DecidedPlan entry = requireQuarantined(context.caller(), id, result);
-              return plans.checkPlan(
-                  delegateToOwner(context, entry, revision, result.through()), revision);
+              return plans
+                  .getDryRuns()
+                  .checkPlan(delegateToOwner(context, entry, revision, result.through()), revision);
             });
     return RemovedPlans.reportRemoval(replica, context, id, answer);
   }

@@ -113,6 +113,7 @@ final class ReviewFiling {
     return revision == null
         ? CompletableFuture.completedFuture(review.revision() == null)
         : plans
+            .getDryRuns()
             .resolvePlanId(context, revision.plan(), position)
             .thenApply(id -> id.equals(review.revision()));
   }
@@ -140,6 +141,7 @@ final class ReviewFiling {
       return submitRecord(null, state);
     }
     return plans
+        .getDryRuns()
         .checkPlan(ownerContext.withSession(position), plan)
         .thenCompose(check -> {
           if (!Boolean.TRUE.equals(check.active())) {

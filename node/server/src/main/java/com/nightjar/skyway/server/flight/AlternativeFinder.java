@@ -83,7 +83,7 @@ final class AlternativeFinder {
           return SilenceResolver.resolveSilence(
                   replica, pinned, flight.omitObsoleteAnnotations(), airspace.get())
               .thenCombine(
-                  plans.authorizeTargets(pinned, flight),
+                  plans.getDryRuns().authorizeTargets(pinned, flight),
                   (resolved, targets) ->
                       new AlternativeSearch(
                           airspace.get(),
@@ -102,7 +102,7 @@ final class AlternativeFinder {
    * targets.
    */
   CompletableFuture<Long> readPosition(RequestContext context, Plan flight) {
-    CompletableFuture<CheckAnswer> check = plans.checkPlan(context, flight);
+    CompletableFuture<CheckAnswer> check = plans.getDryRuns().checkPlan(context, flight);
     replica.flushRequests();
     return check.thenApply(
         answer -> Positions.parsePosition("through", answer.appliedSet().through()));
@@ -137,10 +137,14 @@ final class AlternativeFinder {
       LoadTable table,
       BiConsumer<Alternative, Verdict> onVerdict) {
     return plans
+        .getDryRuns()
         .authorizeTargets(context, flight)
         .thenCompose(targets -> {
           Function<Plan, Query.DryRun> createDryRun =
-              plan -> plans.createDryRun(plan, PlanCodec.encodePlan(plan, airspace.get()), targets);
+              plan ->
+                  plans
+                      .getDryRuns()
+                      .createDryRun(plan, PlanCodec.encodePlan(plan, airspace.get()), targets);
           return new CandidateSearch(
                   airspace.get(), replica, context, bound, table, createDryRun, onVerdict)
               .findFirstAdmitted(flight, candidates);

@@ -107,6 +107,7 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
         observer,
         context ->
             plans
+                .getDryRuns()
                 .checkPlan(context, decoder.decodePlan(request.getPlan()))
                 .thenApply(AnswerEncoder::encodeCheck));
   }

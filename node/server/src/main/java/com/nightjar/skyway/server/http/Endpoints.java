@@ -89,7 +89,8 @@ final class Endpoints {
     return switch (request.target().route()) {
       case SUBMIT_PLAN -> submitPlan(request, context);
       case AMEND_PLAN -> amendPlan(request, context);
-      case CHECK_PLAN -> returnAnswer(services.plans().checkPlan(context, parsePlan(request)));
+      case CHECK_PLAN ->
+          returnAnswer(services.plans().getDryRuns().checkPlan(context, parsePlan(request)));
       case GET_PLAN ->
           services
               .reads()

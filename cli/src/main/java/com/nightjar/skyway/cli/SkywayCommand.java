@@ -31,6 +31,7 @@ import com.nightjar.skyway.cli.user.QuarantineCommand;
 import com.nightjar.skyway.cli.user.StatusCommand;
 import com.nightjar.skyway.cli.user.SubmitCommand;
 import com.nightjar.skyway.cli.user.WatchCommand;
+import com.nightjar.skyway.cli.user.ZonesCommand;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.RequestException;
 import java.io.PrintWriter;
@@ -77,6 +78,7 @@ public final class SkywayCommand {
           CertificatesCommand.class,
           CheckCertificateCommand.class,
           CloseAreaCommand.class,
+          ZonesCommand.class,
           InquiryCommand.class,
           QuarantineCommand.class,
           ClusterCommand.class,

@@ -25,14 +25,13 @@ import java.io.InputStream;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -44,7 +43,7 @@ import picocli.CommandLine.Spec;
     description = {
       "Converts a file to plans and prints them as JSON Lines for 'skyway submit'. It needs no cluster.",
       "Flights: GeoJSON, KML, KMZ, GPX, QGroundControl, Mission Planner, DJI WPML, Litchi CSV, ASTM F3548.",
-      "Zones: ED-269, ED-318, ASTM F3548, GeoJSON, KML."
+      "Zones: ED-269, ED-318, ASTM F3548, GeoJSON, KML, FAA flight restrictions and facility maps."
     })
 public final class ImportCommand implements Callable<Integer> {
   @Spec private CommandSpec command;
@@ -106,19 +105,7 @@ public final class ImportCommand implements Callable<Integer> {
       description = "The lowest rate of descent, landing included. Default: ${DEFAULT-VALUE}.")
   private double descentMetersPerSecond = VerticalSpeeds.DEFAULT.descent();
 
-  @Option(
-      names = "--ground-elevation-m",
-      paramLabel = "M",
-      description =
-          "The height of the ground above the file's reference: sea level or the WGS84 ellipsoid.")
-  private @Nullable Double groundElevationMeters;
-
-  @Option(
-      names = "--ground-variation-m",
-      paramLabel = "M",
-      description =
-          "How far the ground under closures may lie above or below --ground-elevation-m. Default: 0 within 2 km, and otherwise any distance.")
-  private @Nullable Double groundVariationMeters;
+  @Mixin private ZoneFileOptions zoneOptions;
 
   @Option(
       names = "--take-off-point",
@@ -186,13 +173,6 @@ public final class ImportCommand implements Callable<Integer> {
       description = "Reserved before and after each part of flights. Default: ${DEFAULT-VALUE}.")
   private double timeMarginSeconds = Margins.DEFAULT.seconds();
 
-  @Option(
-      names = "--ignore-attributes",
-      split = ",",
-      paramLabel = "NAME",
-      description = "Non-standard attributes or CSV columns that do not affect the airspace.")
-  private Set<String> ignoredAttributes = new HashSet<>();
-
   @Override
   public Integer call() throws IOException {
     UsageException.requireRange("--units", units, 1, PlanValidator.MAX_UNITS);
@@ -211,11 +191,11 @@ public final class ImportCommand implements Callable<Integer> {
                 end,
                 altitudeMeters,
                 speedMetersPerSecond,
-                groundElevationMeters,
+                zoneOptions.groundElevationMeters,
                 polygonRole,
                 new Margins(horizontalMarginMeters, verticalMarginMeters, timeMarginSeconds),
-                ignoredAttributes,
-                groundVariationMeters,
+                zoneOptions.ignoredAttributes,
+                zoneOptions.groundVariationMeters,
                 new MissionOptions(takeOffPoint, finishAction, airframe),
                 startsInAir,
                 new VerticalSpeeds(climbMetersPerSecond, descentMetersPerSecond)),

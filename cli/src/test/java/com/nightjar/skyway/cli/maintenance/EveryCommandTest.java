@@ -252,6 +252,9 @@ class EveryCommandTest {
 
   private void actAsAuthority() throws IOException {
     runOnCluster(0, "merge-parts", "");
+    double[][][] rings = {{{7, 46}, {7.01, 46}, {7, 46.01}, {7, 46}}};
+    writeJson("zones.json", Map.of("type", "Polygon", "coordinates", rings));
+    runOnCluster(0, "zones sync $/zones.json --operator=acme --source=ch", "zones/ch/area");
     importFlight("third", "+30m");
     runOnCluster(0, "submit $/third.json --max-delay-s=600", "admitted");
     runOnCluster(

@@ -97,19 +97,14 @@ final class AreaCover {
         context.rejectZone(area.name(), cellCover.createLimitError());
         continue;
       }
-      CellSet cells = cellCover.coverShape(volume.shape());
-      try {
-        ConstraintPlans.requireOnePlan(cells);
-      } catch (RequestException error) {
-        context.rejectZone(area.name(), error);
-        continue;
-      }
       long frozenLayers =
           layerMask == context.airspace().getAllLayersMask()
               ? Constraint.Freeze.ALL_LAYERS
               : layerMask;
-      volumeTerms.forEach(
-          terms -> constraints.add(new Constraint.Freeze(terms, cells, frozenLayers)));
+      for (CellSet cells : ConstraintPlans.splitArea(cellCover.coverShape(volume.shape()))) {
+        volumeTerms.forEach(
+            terms -> constraints.add(new Constraint.Freeze(terms, cells, frozenLayers)));
+      }
     }
     return constraints;
   }

@@ -12,6 +12,7 @@ import com.nightjar.skyway.model.RequestException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Creates the plans of a zone. It needs several only for many periods or volumes. */
 public final class ConstraintPlans {
@@ -22,12 +23,16 @@ public final class ConstraintPlans {
 
   private ConstraintPlans() {}
 
-  /** Raises {@link RequestException} unless one plan can constrain {@code cells}. */
-  static void requireOnePlan(CellSet cells) {
-    PlanValidator.requireLimit(
-        "index entries", PlanSize.countTiles(cells), PlanSize.MAX_INDEX_ENTRY_COUNT);
-    PlanValidator.requireLimit(
-        "cells and H3 parents", CompactCells.compactCells(cells).length, MAX_LISTED_CELL_COUNT);
+  /** Divides {@code cells} into parts that one plan can constrain each. */
+  static List<CellSet> splitArea(CellSet cells) {
+    if (PlanSize.countTiles(cells) <= PlanSize.MAX_INDEX_ENTRY_COUNT
+        && CompactCells.compactCells(cells).length <= MAX_LISTED_CELL_COUNT) {
+      return List.of(cells);
+    }
+    int middleIndex = cells.findTileEnd(cells.size() / 2);
+    return Stream.of(cells.stream().limit(middleIndex), cells.stream().skip(middleIndex))
+        .flatMap(half -> splitArea(CellSet.of(half.toArray())).stream())
+        .toList();
   }
 
   /** Distributes {@code constraints} over as few plans as hold them. None is divided. */

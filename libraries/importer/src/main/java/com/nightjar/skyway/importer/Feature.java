@@ -1,5 +1,7 @@
 package com.nightjar.skyway.importer;
 
+import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.References;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +43,12 @@ sealed interface Feature {
    */
   record Area(String name, AreaRole role, List<Volume> volumes, String reason) implements Feature {
     Area withReason(String newReason) {
-      return new Area(name, role, volumes, newReason);
+      return new Area(
+          name,
+          role,
+          volumes,
+          References.truncateText(
+              newReason.replaceAll("[\\p{Cc}\\p{Cs}]+", " "), PlanValidator.MAX_REASON_LENGTH));
     }
   }
 }

@@ -13,8 +13,10 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.SequencedMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -95,11 +97,11 @@ final class FeatureReader {
         .collect(Collectors.joining());
   }
 
-  /** Reads a KMZ archive: DJI's waylines if it has them, and otherwise its one KML document. */
+  /** Reads a KMZ archive: DJI's waylines if it has them, and otherwise its KML documents. */
   private static List<Feature> readArchive(byte[] content, ImportContext context)
       throws IOException {
     List<byte[]> waylines = new ArrayList<>();
-    List<byte[]> documents = new ArrayList<>();
+    SequencedMap<String, byte[]> documents = new LinkedHashMap<>();
     // Only ZipFile reads the central directory, which alone has the sizes of a streamed archive.
     Path file = Files.createTempFile("skyway-import", ".kmz");
     try (ZipFile archive =
@@ -112,7 +114,11 @@ final class FeatureReader {
             byte[] bytes = readBytes(input, remainingByteCount);
             remainingByteCount -= bytes.length;
             requireChecksum(entry, bytes);
-            (name.endsWith(".wpml") ? waylines : documents).add(bytes);
+            if (name.endsWith(".wpml")) {
+              waylines.add(bytes);
+            } else if (documents.put(entry.getName(), bytes) != null) {
+              throw new ZipException(entry.getName() + " is repeated");
+            }
           }
         }
       }
@@ -122,18 +128,20 @@ final class FeatureReader {
     } finally {
       Files.delete(file);
     }
-    List<byte[]> candidates = waylines.isEmpty() ? documents : waylines;
-    if (candidates.size() != 1) {
+    if (waylines.size() > 1 || (waylines.isEmpty() && documents.isEmpty())) {
       throw RequestException.createInvalid(
           "the archive has %d .kml or .wpml files, expected one; extract the files and import each",
-          candidates.size());
+          waylines.size());
     }
-    XmlElement root = XmlElement.parseDocument(candidates.getFirst());
+    XmlElement root =
+        waylines.isEmpty()
+            ? KmlLinks.joinDocuments(documents)
+            : XmlElement.parseDocument(waylines.getFirst());
     return readXmlFeatures(
         root,
         waylines.isEmpty() || documents.isEmpty()
             ? root
-            : XmlElement.parseDocument(documents.getFirst()),
+            : XmlElement.parseDocument(documents.firstEntry().getValue()),
         context);
   }
 
@@ -155,9 +163,11 @@ final class FeatureReader {
     return switch (root.getName()) {
       case "gpx" -> new GpxReader(context).readFeatures(root);
       case "kml" -> new KmlReader(context).readFeatures(root);
+      case "XNOTAM-Update" -> new TfrReader(context).readFeatures(root);
       default ->
           throw RequestException.createInvalid(
-              "the XML root element is <%.80s>, expected <kml> or <gpx>", root.getName());
+              "the XML root element is <%.80s>, expected <kml>, <gpx> or <XNOTAM-Update>",
+              root.getName());
     };
   }
 

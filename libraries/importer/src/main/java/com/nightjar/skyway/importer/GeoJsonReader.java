@@ -25,8 +25,11 @@ final class GeoJsonReader {
   private static final AllowList FEATURE_FIELDS =
       AllowList.parseNames("type features geometry properties bbox crs metadata");
   private static final AllowList ROUTE_PROPERTIES = AllowList.parseNames("start_time end_time");
-  private static final AllowList AREA_PROPERTIES =
-      AllowList.parseNames("start_time end_time startDateTime endDateTime lower_limit upper_limit");
+  private static final String AREA_NAMES =
+      "start_time end_time startDateTime endDateTime lower_limit upper_limit ";
+  private static final AllowList AREA_PROPERTIES = AllowList.parseNames(AREA_NAMES);
+  private static final AllowList CLOSURE_PROPERTIES =
+      AllowList.parseNames(AREA_NAMES + LimitColumns.NAMES);
 
   /** WGS84, and ETRS89, which is about a metre from it. */
   private static final Pattern SUPPORTED_CRS = Pattern.compile(".*\\b(CRS84h?|4326|4979|4258)");
@@ -35,10 +38,12 @@ final class GeoJsonReader {
   private final List<Feature> features = new ArrayList<>();
   private final Set<String> checkedRoutePaths = new HashSet<>();
   private final Map<String, Optional<RequestException>> sizeErrorByPath = new HashMap<>();
+  private final FacilityMapReader facilityMap;
   private boolean hasClosures;
 
   GeoJsonReader(ImportContext context) {
     this.context = context;
+    facilityMap = new FacilityMapReader(context);
   }
 
   List<Feature> readFeatures(JsonField root) {
@@ -68,11 +73,13 @@ final class GeoJsonReader {
     if (hasClosures) {
       rejectForeignGeometry(root);
     }
+    features.addAll(facilityMap.listZones());
     return features;
   }
 
   private boolean isClosure(GeoJsonFeature feature) {
     return GeozoneReader.isZone(feature)
+        || FacilityMapReader.isSquare(feature)
         || (context.options().polygonRole() == null && hasType(feature, "Polygon"));
   }
 
@@ -108,6 +115,15 @@ final class GeoJsonReader {
     if (GeozoneReader.isZone(feature)) {
       checkInheritedSize(feature);
       new GeozoneReader(context).readFeature(feature).ifPresent(features::add);
+    } else if (FacilityMapReader.isSquare(feature)) {
+      if (!geometry.getField("type").readText().endsWith("Polygon")) {
+        throw geometry.createError("a polygon");
+      }
+      facilityMap.addSquare(
+          feature,
+          listParts(List.of(geometry)).stream()
+              .map(polygon -> polygon.readPolygon(context))
+              .toList());
     } else if (geometry.isPresent()) {
       readGeometry(feature);
     } else if (hasClosures) {
@@ -349,24 +365,29 @@ final class GeoJsonReader {
           "\"%s\" takes all layers: GeoJSON gives lower_limit and upper_limit no unit or reference"
               .formatted(name));
     }
+    AllowList knownNames =
+        context.options().polygonRole() == AreaRole.RESERVATION
+            ? AREA_PROPERTIES
+            : CLOSURE_PROPERTIES;
     return context.readArea(
         name,
         Objects.requireNonNullElse(context.options().polygonRole(), AreaRole.CLOSURE),
         () -> {
-          checkAttributes(properties, AREA_PROPERTIES, Set.of());
+          checkAttributes(properties, knownNames, Set.of());
           for (JsonField attributes : listOwnAttributes(feature)) {
-            checkAttributes(
-                attributes, AREA_PROPERTIES, FreeFormAttributes.listQuantitiesExceptSize());
+            checkAttributes(attributes, knownNames, FreeFormAttributes.listQuantitiesExceptSize());
           }
           checkInheritedSize(feature);
           List<Period> periods = List.of(readAreaPeriod(name, properties));
+          Height lower = LimitColumns.readLimit(properties, "lower_limit", context);
+          Height upper = LimitColumns.readLimit(properties, "upper_limit", context);
           return Stream.concat(
                   listParts(polygons).stream().map(polygon -> polygon.readPolygon(context)),
                   outlines.stream()
                       .map(ring ->
                           Polygons.createPolygon(
                               ring.path(), List.of(ring.readPositions()), context)))
-              .map(shape -> new Volume(shape, null, null, periods))
+              .map(shape -> new Volume(shape, lower, upper, periods))
               .toList();
         });
   }

@@ -1,7 +1,5 @@
 package com.nightjar.skyway.importer;
 
-import com.nightjar.skyway.model.PlanValidator;
-import com.nightjar.skyway.model.References;
 import com.nightjar.skyway.model.RequestException;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -134,16 +132,13 @@ final class GeozoneReader {
 
   /** Returns the zone's message in its first language, or else its reason codes. */
   private static String readReason(JsonField zone) {
-    String text =
-        findAttribute(zone, "message").listOptionalElements().stream()
-            .map(message -> message.getField("text").readName(message.readName("")))
-            .findFirst()
-            .orElseGet(() ->
-                findAttribute(zone, "reason").listOptionalElements().stream()
-                    .map(code -> code.readName(""))
-                    .collect(Collectors.joining(", ")));
-    return References.truncateText(
-        text.replaceAll("[\\p{Cc}\\p{Cs}]+", " "), PlanValidator.MAX_REASON_LENGTH);
+    return findAttribute(zone, "message").listOptionalElements().stream()
+        .map(message -> message.getField("text").readName(message.readName("")))
+        .findFirst()
+        .orElseGet(() ->
+            findAttribute(zone, "reason").listOptionalElements().stream()
+                .map(code -> code.readName(""))
+                .collect(Collectors.joining(", ")));
   }
 
   private void checkOtherAttributes(JsonField zone, boolean hasPeriods, List<Volume> volumes) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The inputs that all stages of one import share, and the problems that they report.
@@ -93,6 +94,16 @@ record ImportContext(
     addWarning(
         "heights are relative to the take-off point, and the ground is taken as level with it");
     return new Height(meters, Height.Reference.GROUND);
+  }
+
+  /** Returns a closure's limit above sea level, or null, which is unbounded, without a ground. */
+  @Nullable Height findSeaLevelLimit(double meters) {
+    if (options.groundElevationMeters() == null) {
+      addWarning(
+          "limits above sea level are taken as unbounded; --ground-elevation-m can close less");
+      return null;
+    }
+    return new Height(meters, Height.Reference.SEA_LEVEL);
   }
 
   long getSlotSeconds() {

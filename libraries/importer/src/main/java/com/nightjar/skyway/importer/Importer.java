@@ -48,7 +48,31 @@ public final class Importer {
    */
   public List<Plan> importPlans(InputStream input, String operator, @Nullable String reference)
       throws IOException {
+    List<Plan> plans =
+        convertFeatures(FeatureReader.readFeatures(input, context), operator, reference);
+    requireContent(plans);
+    return plans;
+  }
+
+  /**
+   * Like {@link #importPlans}, but the file's zones may all have ended or lie above the airspace.
+   */
+  public List<Plan> importZones(InputStream input, String operator) throws IOException {
     List<Feature> features = FeatureReader.readFeatures(input, context);
+    requireContent(features);
+    return convertFeatures(features, operator, null);
+  }
+
+  private void requireContent(List<?> content) {
+    if (content.isEmpty()) {
+      requireValidZones();
+      throw RequestException.createInvalid(
+          "the file has no flight and no zone in force, so there is no plan");
+    }
+  }
+
+  private List<Plan> convertFeatures(
+      List<Feature> features, String operator, @Nullable String reference) {
     layers.limitGroundToOneSite(features);
     List<Plan> plans = new ArrayList<>();
     PlanLabels labels = new PlanLabels(context, reference);
@@ -78,11 +102,6 @@ public final class Importer {
     }
     if (!context.markers().isEmpty()) {
       rejectUncoveredMarkers(features);
-    }
-    if (plans.isEmpty()) {
-      requireValidZones();
-      throw RequestException.createInvalid(
-          "the file has no flight and no zone in force, so there is no plan");
     }
     plans.forEach(this::validatePlan);
     if (!context.zoneErrors().isEmpty()) {

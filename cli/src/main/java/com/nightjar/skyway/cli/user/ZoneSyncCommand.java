@@ -1,0 +1,140 @@
+package com.nightjar.skyway.cli.user;
+
+import com.nightjar.skyway.api.SubmitAnswer;
+import com.nightjar.skyway.cli.ConnectionOptions;
+import com.nightjar.skyway.client.SkywayClient;
+import com.nightjar.skyway.client.ZoneSync;
+import com.nightjar.skyway.importer.Importer;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.RequestException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Imports zone files, and applies their differences from the active closures. */
+@Command(
+    name = "sync",
+    description = "Adds, replaces and cancels closures, until those of a source equal its zones.",
+    exitCodeListHeading = "Exit codes:%n",
+    exitCodeList = {
+      "0:the closures equal the zones",
+      "1:failed, or a zone is invalid and nothing was reopened",
+      "4:a plan is pending or unknown; repeat the command"
+    })
+final class ZoneSyncCommand implements Callable<Integer> {
+  private static final int MIN_CANCELLATION_LIMIT = 10;
+
+  private record Entry(ZoneSync.Action action, String reference, @Nullable PlanId id) {}
+
+  @Parameters(
+      arity = "1..*",
+      paramLabel = "FILE",
+      description = "All zones of the source, in formats of 'skyway import'; - is standard input.")
+  private List<Path> files = List.of();
+
+  @Option(
+      names = "--operator",
+      paramLabel = "NAME",
+      required = true,
+      description = "The operator of the closures.")
+  private String operator = "";
+
+  @Option(
+      names = "--source",
+      paramLabel = "NAME",
+      required = true,
+      description = "The name of the data set. Closures of other sources are not touched.")
+  private String source = "";
+
+  @Option(names = "--dry-run", description = "List the changes, and save nothing.")
+  private boolean isDryRun;
+
+  @Option(
+      names = "--max-cancellations",
+      paramLabel = "N",
+      description =
+          "Files that lack more zones count as truncated. Default: 10, or a quarter of their own zones if that is more.")
+  private @Nullable Integer maxCancellationCount;
+
+  @Mixin private ZoneFileOptions zoneOptions;
+  @Mixin private ConnectionOptions connection;
+  @Mixin private Output output;
+
+  private int zoneErrorCount;
+
+  @Override
+  public Integer call() throws IOException {
+    try (SkywayClient client = connection.openClient()) {
+      List<Plan> zones = new ArrayList<>();
+      for (Path file : files) {
+        zones.addAll(importZones(file, client));
+      }
+      ZoneSync sync = new ZoneSync(client, operator, source, zones);
+      String defect = findDefect(sync.listChanges(ZoneSync.Action.CANCEL).size(), zones.size());
+      if (isDryRun) {
+        sync.listChanges().forEach(change -> printChange(change, null));
+      } else if (defect == null) {
+        sync.applyChanges(this::printChange);
+      } else {
+        sync.closeZones(this::printChange);
+      }
+      output.printWarning(
+          "%d zone(s), %d difference(s)".formatted(zones.size(), sync.listChanges().size()));
+      if (defect != null) {
+        throw RequestException.createInvalid("nothing is reopened, because %s", defect);
+      }
+      return CommandLine.ExitCode.OK;
+    }
+  }
+
+  private List<Plan> importZones(Path file, SkywayClient client) throws IOException {
+    Importer importer =
+        new Importer(client.getAirspace(), zoneOptions.createOptions(), client.readServiceTime());
+    try (InputStream input = InputFiles.openFile(file)) {
+      return importer.importZones(input, operator);
+    } catch (RequestException error) {
+      throw new RequestException(error.getCode(), file + ": " + error.getMessage());
+    } finally {
+      zoneErrorCount += importer.countZoneErrors();
+      importer.listWarnings().forEach(output::printWarning);
+    }
+  }
+
+  /** Returns why the files may lack zones that are in force. */
+  private @Nullable String findDefect(int cancellationCount, int zoneCount) {
+    if (zoneErrorCount > 0) {
+      return "%d zone(s), volume(s) or page(s) are NOT CLOSED".formatted(zoneErrorCount);
+    }
+    int limit =
+        Objects.requireNonNullElse(
+            maxCancellationCount, Math.max(MIN_CANCELLATION_LIMIT, zoneCount / 4));
+    return cancellationCount <= limit
+        ? null
+        : "the files lack %1$d active zone(s); if they are complete, pass --max-cancellations %1$d"
+            .formatted(cancellationCount);
+  }
+
+  private void printChange(ZoneSync.Change change, @Nullable SubmitAnswer answer) {
+    String reference = change.plan().reference();
+    output.printAnswer(
+        new Entry(change.action(), reference, answer == null ? null : answer.id()),
+        List.of(
+            "%-8s %s  %s"
+                .formatted(
+                    change.action().name().toLowerCase(Locale.ROOT),
+                    answer == null ? "(dry run)" : answer.id(),
+                    reference)));
+  }
+}

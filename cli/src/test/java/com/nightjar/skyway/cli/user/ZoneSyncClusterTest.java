@@ -1,0 +1,178 @@
+package com.nightjar.skyway.cli.user;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.nightjar.skyway.cli.CommandResult;
+import com.nightjar.skyway.client.SkywayClient;
+import com.nightjar.skyway.client.ZoneSync;
+import com.nightjar.skyway.importer.AreaRole;
+import com.nightjar.skyway.importer.ImportOptions;
+import com.nightjar.skyway.importer.Importer;
+import com.nightjar.skyway.model.Cells;
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanParts;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each test has its own operator. A zone's index selects its place. */
+class ZoneSyncClusterTest extends AbstractFlightClusterTest {
+  @Test
+  void addsReplacesAndCancelsOnlyWhatDiffersInItsSource() throws IOException {
+    String first = formatFile(formatZone("a", 0), formatZone("b", 1), formatZone("c", 2));
+    String second = formatFile(formatZone("d", 3), formatZone("b", 4), formatZone("a", 0));
+    assertThat(listActions(runSync("basic", first))).containsExactly("add a", "add b", "add c");
+    runSync("basic", formatFile(formatZone("c", 5)), _ -> {}, "--source=other");
+
+    assertThat(listActions(runSync("basic", first))).isEmpty();
+    assertThat(listActions(runSync("basic", second, _ -> {}, "--source=ch", "--dry-run")))
+        .isEqualTo(listActions(runSync("basic", second)))
+        .containsExactly("add d", "replace b", "cancel c");
+    assertThat(listClosedIndexes("basic")).containsExactly(0, 3, 4, 5);
+    assertThat(listActions(runSync("basic", first)))
+        .containsExactly("add c", "replace b", "cancel d");
+    assertThat(listClosedIndexes("basic")).containsExactly(0, 1, 2, 5);
+  }
+
+  /** Two zones exchange their areas, and a third is renamed. That takes 6 plans. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+  void interruptedRunOpensNothingAndIsCompletedByTheNext(int savedCount) throws IOException {
+    String operator = "interrupted-" + savedCount;
+    runSync(operator, formatFile(formatZone("a", 0), formatZone("b", 1), formatZone("c", 2)));
+    String file = formatFile(formatZone("a", 1), formatZone("b", 0), formatZone("d", 2));
+    AtomicInteger submissionCount = new AtomicInteger();
+
+    CommandResult result =
+        runSync(
+            operator,
+            file,
+            plan -> {
+              // A failure ends the command, so the plans before it must be saved by then.
+              synchronized (submissionCount) {
+                if (submissionCount.incrementAndGet() > savedCount) {
+                  throw SubmissionProxy.createFailure(ErrorCode.UNAVAILABLE);
+                }
+                clients.submitPlan(plan);
+              }
+            },
+            "--source=ch");
+
+    assertThat(result.exitCode()).as("%s", result).isNotZero();
+    assertThat(listClosedIndexes(operator)).containsOnly(0, 1, 2);
+    assertThat(listActions(runSync(operator, file))).hasSize(6 - savedCount);
+    assertThat(listClosedIndexes(operator)).containsExactly(0, 1, 2);
+  }
+
+  @Test
+  void defectiveFileReopensNothing() throws IOException {
+    String[] zones =
+        IntStream.range(0, 13)
+            .mapToObj(index -> formatZone("z" + index, index))
+            .toArray(String[]::new);
+    String complete = formatFile(zones);
+    runSync("defects", complete);
+    zones[0] = formatZone("z0", 20);
+    String page = formatFile(zones).replaceFirst("\\{", "{\"exceededTransferLimit\": true,");
+    zones[1] = zones[1].replace("Polygon", "Blob");
+
+    for (String file :
+        List.of(
+            "",
+            formatFile(),
+            complete.substring(0, complete.length() / 2),
+            page,
+            formatFile(zones),
+            formatFile(zones[0]))) {
+      assertThat(runSync("defects", file).exitCode()).as(file).isOne();
+    }
+
+    assertThat(listClosedIndexes("defects")).hasSize(14).startsWith(0, 1).endsWith(12, 20);
+    runSync("defects", formatFile(zones[0]), _ -> {}, "--source=ch", "--max-cancellations=12");
+    assertThat(listClosedIndexes("defects")).containsExactly(20);
+  }
+
+  @Test
+  void earlierImportOfTheSameZoneIsNoChange() throws IOException {
+    SkywayClient client = clients.getClient("earlier");
+    Instant now = client.readServiceTime();
+    // Ten minutes ago, the schedule had over a week left.
+    String schedule =
+        """
+        "restriction": "PROHIBITED", "applicability": [{"endDateTime": "%s", "schedule": [
+          {"day": ["ANY"], "startTime": "01:00:00Z", "endTime": "23:00:00Z"}]}], "name"
+        """
+            .formatted(now.plus(Duration.ofDays(7)).minusSeconds(300));
+    byte[] file =
+        formatFile(formatZone("a", 0), formatZone("b", 1).replace("\"name\"", schedule))
+            .getBytes(StandardCharsets.UTF_8);
+    List<ZoneSync.Change> saved = new ArrayList<>();
+
+    for (Instant time : List.of(now.minusSeconds(600), now.minusSeconds(480), now)) {
+      ImportOptions options = new ImportOptions(null, null, null, null, null, AreaRole.CLOSURE);
+      List<Plan> zones =
+          new Importer(client.getAirspace(), options, time)
+              .importZones(new ByteArrayInputStream(file), "earlier");
+      new ZoneSync(client, "earlier", "ch", zones).applyChanges((change, _) -> saved.add(change));
+    }
+
+    assertThat(saved).hasSize(2);
+  }
+
+  private CommandResult runSync(String operator, String file) throws IOException {
+    return runSync(operator, file, _ -> {}, "--source=ch");
+  }
+
+  private CommandResult runSync(
+      String operator, String file, Consumer<Plan> beforeSubmission, String... options)
+      throws IOException {
+    Stream<String> arguments =
+        Stream.of("zones", "sync", cluster.writeFile(file), "--json", "--operator=" + operator);
+    return clients
+        .createProxy(operator, beforeSubmission)
+        .runCommand(Stream.concat(arguments, Stream.of(options)).toArray(String[]::new));
+  }
+
+  private static List<String> listActions(CommandResult result) throws IOException {
+    assertThat(result.exitCode()).as("%s", result).isZero();
+    return result.parseLines().stream()
+        .map(line ->
+            line.path("action").asText()
+                + line.path("reference").asText().replace("zones/ch/", " "))
+        .toList();
+  }
+
+  /** Returns each index once for each active closure of it. */
+  private List<Integer> listClosedIndexes(String operator) {
+    return authority.listUnreplacedPlans(operator, null).plans().stream()
+        .filter(listed -> !listed.plan().constraints().isEmpty())
+        .map(listed -> Cells.H3.cellToLatLng(PlanParts.listCells(listed.plan()).getCell(0)))
+        .map(location -> (int) Math.round(location.lng))
+        .sorted()
+        .toList();
+  }
+
+  private static String formatFile(String... zones) {
+    return "{\"type\": \"FeatureCollection\", \"features\": [" + String.join(",", zones) + "]}";
+  }
+
+  private static String formatZone(String name, int index) {
+    return """
+    {"type": "Feature", "properties": {"name": "%s"}, "geometry": {"type": "Polygon",
+     "coordinates": [[[%d, 46], [%<d.01, 46], [%<d, 46.01], [%<d, 46]]]}}
+    """
+        .formatted(name, index);
+  }
+}

@@ -78,18 +78,35 @@ class SubscriberChecker:
         early = self.early_by_position.pop(entry["position"], EarlyEvents())
         replaced_ids, covered_ids = self.list_replaced_ids(entry), set(data.get("covered", []))
         self.check_covered_ids(event, entry, covered_ids if data else early.covered_ids, is_complete=True)
+        self.check_reopened_ids(event, entry, set(data.get("reopened", [])))
         is_visible = self.checker.is_visible(self.operator, entry)
         if not data:
             must_repeat = bool(replaced_ids) and event["connection"] in early.premature_connections
             return not is_visible and not must_repeat and early.replaced_ids == replaced_ids
         self.check_plan(event, entry)
-        is_new = not list_named_ids(data) <= early.ids_by_connection[event["connection"]]
+        reopened_ids = set(data.get("reopened", []))
+        is_new = not list_named_ids(data) | reopened_ids <= early.ids_by_connection[event["connection"]]
+        notice_type = "replacement" if replaced_ids else "closure" if covered_ids else "reopened"
         return (
             (is_visible or is_new or event["connection"] in early.premature_connections)
-            and (is_visible or bool(replaced_ids or covered_ids))
-            and data["type"] == ("verdict" if is_visible else "replacement" if replaced_ids else "closure")
+            and (is_visible or bool(replaced_ids or covered_ids or reopened_ids))
+            and data["type"] == ("verdict" if is_visible else notice_type)
             and sorted(data.get("replaced", [])) == sorted(replaced_ids)
         )
+
+    def check_reopened_ids(self, event: Record, entry: Record, reopened_ids: set[str]) -> None:
+        """A closure must be named if it left an earlier flight that was never replaced, and may be only if it left one."""
+        checker, plans = self.checker, self.checker.history.plans
+        target_ids = entry["plan"].get("replaces", []) if entry["status"] == "admitted" else []
+        is_right = reopened_ids <= {"redacted", *target_ids}
+        for target_id in (i for i in target_ids if plans[i].constraints and not self.reads_all_plans):
+            freed_ids = checker.list_covered_ids(plans[target_id], checker.get_slot(event["time"]) + 1)
+            freed_ids -= checker.list_covered_ids(plans[entry["id"]], 0) | set(checker.history.replacement_ids)
+            if any(checker.saved_by_id[i]["position"] < entry["position"] for i in self.select_own(entry, freed_ids)):
+                checker.expect("the feed reports each reopening", bool(reopened_ids & {"redacted", target_id}), entry)
+            if target_id in reopened_ids:
+                is_right &= bool(self.select_own(entry, checker.list_covered_ids(plans[target_id], 0)))
+        checker.expect("a reopened closure covered the operator's flight", is_right, event)
 
     def check_plan(self, event: Record, entry: Record) -> None:
         if self.checker.is_visible(self.operator, entry):

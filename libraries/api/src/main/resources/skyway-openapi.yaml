@@ -431,7 +431,7 @@ paths:
       responses:
         "200":
           description: Without scope configuration, authority or read, only the rule changes and one's own settings.
-          content: {application/json: {schema: {$ref: "#/components/schemas/Configuration"}}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/ConfigurationAnswer"}}}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/configuration/violations:
@@ -1246,7 +1246,7 @@ components:
         max_request_rate: {type: integer, minimum: 1}
         max_memory_bytes: {type: integer, minimum: 1}
         max_zone_unit_triples: {type: integer, minimum: 1}
-    Configuration:
+    ConfigurationAnswer:
       type: object
       required: [version, operators, retired_corridors, history, applied_set]
       properties:
@@ -1298,11 +1298,12 @@ components:
       type: object
       required: [type, position]
       properties:
-        type: {type: string, enum: [verdict, replacement, closure, progress]}
+        type: {type: string, enum: [verdict, replacement, closure, reopened, progress]}
         position: {type: string}
         plan: {$ref: "#/components/schemas/ListedPlan"}
         replaced: {$ref: "#/components/schemas/Ids", description: "The caller's plans that the plan withdrew."}
         covered: {$ref: "#/components/schemas/Ids", description: "The caller's active flights that have yet to pass through the plan's closures."}
+        reopened: {$ref: "#/components/schemas/Ids", description: "The closures that the plan lifted from the caller's flights, if any."}
         cursor: {type: string, description: "The event's id, if that is not its position."}
     Airspace:
       type: object

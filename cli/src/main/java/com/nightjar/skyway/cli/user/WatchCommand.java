@@ -67,6 +67,9 @@ public final class WatchCommand implements Callable<Integer> {
     if (event.covered() != null) {
       event.covered().forEach(flight -> lines.add("  CLOSES airspace of your flight " + flight));
     }
+    if (event.reopened() != null) {
+      event.reopened().forEach(closure -> lines.add("  REOPENS the closure " + closure));
+    }
     return lines;
   }
 }

@@ -2,16 +2,20 @@ package com.nightjar.skyway.cli.user;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nightjar.skyway.api.FeedEvent;
 import com.nightjar.skyway.cli.CommandResult;
+import com.nightjar.skyway.client.Feed;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.client.ZoneSync;
 import com.nightjar.skyway.importer.AreaRole;
 import com.nightjar.skyway.importer.ImportOptions;
 import com.nightjar.skyway.importer.Importer;
+import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanParts;
+import com.nightjar.skyway.model.Reservation;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -129,6 +133,44 @@ class ZoneSyncClusterTest extends AbstractFlightClusterTest {
     }
 
     assertThat(saved).hasSize(2);
+  }
+
+  @Test
+  void feedReportsReopeningOnlyOnceTheZoneLeavesTheFlight() throws Exception {
+    Plan route = createRoute(46, 1800, 1);
+    Reservation leg =
+        new Reservation(CellSet.of(Cells.H3.latLngToCell(46, 30, 9)), 1, route.findFlightWindow());
+    String start =
+        clients.submitPlan(route.withEffects(List.of(leg), List.of(), List.of())).position();
+    List<FeedEvent> events = new ArrayList<>();
+
+    try (SkywayClient client = SkywayClient.connect(cluster.createConfig(route.operator(), 0));
+        Feed feed = client.openFeed(start)) {
+      for (String zone :
+          List.of(
+              formatZone("a", 30),
+              formatZone("a", 30).replace(".01", ".02"),
+              formatZone("b", 31))) {
+        runSync("reopening", formatFile(zone));
+        events.add(takePlanEvent(feed));
+      }
+    }
+
+    assertThat(events)
+        .extracting(FeedEvent::type)
+        .containsExactly(FeedEvent.Type.CLOSURE, FeedEvent.Type.CLOSURE, FeedEvent.Type.REOPENED);
+    assertThat(events.get(1).reopened()).isNull();
+    assertThat(events.get(2).reopened()).containsExactly(events.get(1).plan().id());
+    // No subscriber has read at this node, so it replays from its index.
+    try (SkywayClient other = SkywayClient.connect(cluster.createConfig(route.operator(), 1));
+        Feed replay = other.openFeed(events.get(1).position())) {
+      assertThat(takePlanEvent(replay).reopened()).isEqualTo(events.get(2).reopened());
+    }
+  }
+
+  private static FeedEvent takePlanEvent(Feed feed) throws InterruptedException {
+    FeedEvent event = feed.takeEvent();
+    return event.plan() == null ? takePlanEvent(feed) : event;
   }
 
   private CommandResult runSync(String operator, String file) throws IOException {

@@ -31,6 +31,7 @@ final class TermExtractor {
 
   private final CellGroups groups = new CellGroups();
   private long operatorFlightsKey;
+  private boolean hasClosure;
 
   // The days and the last zone of the previous reservation, whose keys are not visited again.
   private long firstDay;
@@ -49,8 +50,12 @@ final class TermExtractor {
     this.visitor = visitor;
   }
 
-  /** Visits the keys, some perhaps repeatedly, and returns that of the plan's operator. */
+  /**
+   * Visits the keys, some perhaps repeatedly, and returns that of the plan's operator. It returns 0
+   * for a closure, so that its replacement reads it.
+   */
   long visitKeys(DecidedPlan plan) {
+    hasClosure = false;
     String operator = getOperator(plan);
     long operatorKey = IndexTerm.getOperatorKey(operator);
     visitor.accept(operatorKey);
@@ -64,7 +69,7 @@ final class TermExtractor {
         visitor.accept(IndexTerm.ofInactiveTarget(verdict.conflict().target()).key());
       }
     }
-    return operatorKey;
+    return hasClosure ? 0 : operatorKey;
   }
 
   private void visitReservations() {
@@ -103,6 +108,11 @@ final class TermExtractor {
     for (PlanId id : effects.replaces()) {
       DecidedPlan target =
           findOperatorKey.applyAsLong(id) == operatorKey ? null : findTarget.apply(id);
+      if (target != null
+          && PlanCodec.decodeEffects(target.plan().content(), groups).constraints().stream()
+              .anyMatch(constraint -> Closures.getClosedLayers(constraint) != 0)) {
+        visitor.accept(IndexTerm.CLOSURES.key());
+      }
       if (target != null && !getOperator(target).equals(operator)) {
         visitor.accept(IndexTerm.ofWithdrawal(getOperator(target)).key());
       }
@@ -120,6 +130,7 @@ final class TermExtractor {
               .forEach(name -> visitor.accept(IndexTerm.ofConstrainedCorridor(name).key()));
     }
     if (Closures.getClosedLayers(constraint) != 0) {
+      hasClosure = true;
       visitor.accept(IndexTerm.CLOSURES.key());
     }
   }

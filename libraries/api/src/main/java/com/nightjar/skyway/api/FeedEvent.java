@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param replaced the caller's plans that {@code plan} withdrew, or null in a progress event
  * @param covered the caller's active flights under a closure of {@code plan}, or null in a progress
  *     event
+ * @param reopened the closures that {@code plan} lifted from the caller's flights, or null for none
  * @param cursor the id, or null if that is {@code position}
  */
 public record FeedEvent(
@@ -20,6 +21,7 @@ public record FeedEvent(
     @Nullable ListedPlan plan,
     @Nullable List<PlanId> replaced,
     @Nullable List<PlanId> covered,
+    @Nullable List<PlanId> reopened,
     @Nullable String cursor) {
   /** Returns the value of {@code after} that resumes the feed. */
   @JsonIgnore
@@ -36,6 +38,8 @@ public record FeedEvent(
     /** Another operator's freeze or cap of 0 covers active flights of the caller. */
     CLOSURE,
     /** Every event at or below the position has been sent. */
-    PROGRESS
+    PROGRESS,
+    /** Another operator lifted a closure that covered active flights of the caller. */
+    REOPENED
   }
 }

@@ -79,7 +79,8 @@ final class EarlyNotices {
   boolean wasSent(FeedPage.Notice notice) {
     return sentIdsByPosition.get(notice.record().getPosition()) instanceof Set<PlanId> ids
         && ids.containsAll(notice.replaced())
-        && ids.containsAll(notice.covered());
+        && ids.containsAll(notice.covered())
+        && notice.reopened().isEmpty();
   }
 
   /**

@@ -28,6 +28,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -35,10 +36,14 @@ import java.util.stream.Stream;
  * Consecutive decided plans, and their effects. Subscribers share a page, so each step runs once.
  */
 final class FeedPage {
-  /** A plan, and the plans of one subscriber that it withdrew or that its closures cover. */
-  record Notice(PlanRecord record, Set<PlanId> replaced, Set<PlanId> covered) {
+  /**
+   * A plan, the plans of one subscriber that it withdrew or that its closures cover, and the
+   * closures that it lifted from that subscriber's flights.
+   */
+  record Notice(
+      PlanRecord record, Set<PlanId> replaced, Set<PlanId> covered, Set<PlanId> reopened) {
     Notice(PlanRecord record) {
-      this(record, new LinkedHashSet<>(), new LinkedHashSet<>());
+      this(record, new LinkedHashSet<>(), new LinkedHashSet<>(), new LinkedHashSet<>());
     }
   }
 
@@ -94,6 +99,7 @@ final class FeedPage {
     Iterator<PlanRecord> activeRecords =
         records.stream().filter(FeedPage::hasActiveClosure).iterator();
     Map<PlanId, String> ownerByTarget = new ConcurrentHashMap<>();
+    Set<PlanId> closureIds = ConcurrentHashMap.newKeySet();
     return replica
         .visitDecidedPlans(
             context,
@@ -103,6 +109,9 @@ final class FeedPage {
             target -> {
               ownerByTarget.put(target.getId(), getOwner(target));
               positionByNamedPlan.put(target.getId(), target.position());
+              if (bound.mode() != ReadBound.Mode.UNORDERED && hasClosure(target)) {
+                closureIds.add(target.getId());
+              }
             })
         .thenCompose(_ ->
             RemovedPlans.readStubs(
@@ -124,7 +133,41 @@ final class FeedPage {
                           getNotices(record, getOwner(flight))
                               .forEach(notice -> notice.covered().add(flight.getId()));
                         })))
+        .thenCompose(_ ->
+            Futures.visitAll(
+                (closureIds.isEmpty() ? List.<PlanRecord>of() : records).iterator(),
+                record ->
+                    Futures.visitAll(
+                        listReplaced(record.decided()).stream()
+                            .filter(closureIds::contains)
+                            .iterator(),
+                        id -> addReopening(context, replica, closures, record, id))))
         .thenApply(_ -> this);
+  }
+
+  /** Reads the closure again, because all those of a page could exceed the memory. */
+  private CompletableFuture<Boolean> addReopening(
+      RequestContext context,
+      ReplicaCalls replica,
+      ClosureFinder closures,
+      PlanRecord record,
+      PlanId id) {
+    List<DecidedPlan> found = new CopyOnWriteArrayList<>();
+    return replica
+        .visitDecidedPlans(context, List.of(id), bound, /* isContinuation= */ true, found::add)
+        .thenCompose(_ ->
+            Futures.visitAll(
+                found.iterator(),
+                closure -> {
+                  PlanId publicId = closure.plan().decodePlan().isFlight() ? PlanId.REDACTED : id;
+                  return closures.visitReopenedFlights(
+                      context,
+                      closure,
+                      record.decided(),
+                      flight ->
+                          getNotices(record, getOwner(flight))
+                              .forEach(notice -> notice.reopened().add(publicId)));
+                }));
   }
 
   /** Returns what {@code caller} is told of the plans above {@code after}. */
@@ -201,7 +244,10 @@ final class FeedPage {
   }
 
   private static boolean hasActiveClosure(PlanRecord record) {
-    return record.isActive()
-        && !Closures.listClosures(record.decided().plan().decodePlan()).isEmpty();
+    return record.isActive() && hasClosure(record.decided());
+  }
+
+  private static boolean hasClosure(DecidedPlan plan) {
+    return !Closures.listClosures(plan.plan().decodePlan()).isEmpty();
   }
 }

@@ -252,6 +252,7 @@ public final class FeedService {
           null,
           null,
           null,
+          null,
           FeedCursor.formatCursor(position, lineage));
     }
 
@@ -403,6 +404,7 @@ public final class FeedService {
                                 || notice.record().decided().plan().decodePlan().isContingency()),
                         List.copyOf(notice.replaced()),
                         List.copyOf(notice.covered()),
+                        notice.reopened().isEmpty() ? null : List.copyOf(notice.reopened()),
                         FeedCursor.formatCursor(eventPosition, lineage));
                   }));
     }
@@ -419,7 +421,10 @@ public final class FeedService {
           && caller.mayRead(notice.record().decided())) {
         return FeedEvent.Type.VERDICT;
       }
-      return notice.replaced().isEmpty() ? FeedEvent.Type.CLOSURE : FeedEvent.Type.REPLACEMENT;
+      if (!notice.replaced().isEmpty()) {
+        return FeedEvent.Type.REPLACEMENT;
+      }
+      return notice.covered().isEmpty() ? FeedEvent.Type.REOPENED : FeedEvent.Type.CLOSURE;
     }
   }
 }

@@ -208,6 +208,7 @@ final class AnswerEncoder {
           case VERDICT -> SkywayProto.FeedEvent.Type.TYPE_VERDICT;
           case REPLACEMENT -> SkywayProto.FeedEvent.Type.TYPE_REPLACEMENT;
           case CLOSURE -> SkywayProto.FeedEvent.Type.TYPE_CLOSURE;
+          case REOPENED -> SkywayProto.FeedEvent.Type.TYPE_REOPENED;
           case PROGRESS -> SkywayProto.FeedEvent.Type.TYPE_PROGRESS;
         };
     SkywayProto.FeedEvent.Builder builder =
@@ -215,6 +216,7 @@ final class AnswerEncoder {
     setIfPresent(event.plan(), plan -> builder.setPlan(encodeListedPlan(plan)));
     setIfPresent(event.cursor(), builder::setCursor);
     setIfPresent(event.covered(), ids -> builder.addAllCovered(PlanEncoder.formatIds(ids)));
+    setIfPresent(event.reopened(), ids -> builder.addAllReopened(PlanEncoder.formatIds(ids)));
     setIfPresent(event.replaced(), ids -> builder.addAllReplaced(PlanEncoder.formatIds(ids)));
     return builder.build();
   }

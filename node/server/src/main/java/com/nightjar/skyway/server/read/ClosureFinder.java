@@ -8,6 +8,7 @@ import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.Closures;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanRecord;
 import com.nightjar.skyway.model.PlanValidator;
@@ -161,6 +162,30 @@ public final class ClosureFinder {
                     : replica.scanActivePlans(
                         context, query, result.get(), Positions.ORIGIN, visitRecord);
               });
+        });
+  }
+
+  /** Visits the earlier flights that {@code plan} covers and its {@code replacement} does not. */
+  public CompletableFuture<Boolean> visitReopenedFlights(
+      RequestContext context,
+      DecidedPlan plan,
+      DecidedPlan replacement,
+      Consumer<DecidedPlan> visitor) {
+    Window future = Window.createOpenEnded(replica.getTimeNanos());
+    List<Constraint.CellConstraint> remaining =
+        Closures.listClosures(replacement.plan().decodePlan()).stream()
+            .map(closure -> restrictClosure(closure, future))
+            .toList();
+    return visitCoveredFlights(
+        context,
+        plan,
+        decided -> {
+          Plan flight = decided.plan().decodePlan();
+          if (decided.position() < replacement.position()
+              && remaining.stream()
+                  .noneMatch(closure -> Closures.coversFlight(closure, flight, airspace.get()))) {
+            visitor.accept(decided);
+          }
         });
   }
 

@@ -226,6 +226,24 @@ class ClearanceAndScopeTest {
   }
 
   @Test
+  void reopeningByAnotherOperatorsFlightHidesThatFlight() throws Exception {
+    acme.submitPlan(createFlight("acme", "a", 1));
+    SubmitAnswer freeze = authority.submitPlan(createFreeze("faa"));
+    Plan flight = createFlight("faa", "secret", 1);
+    server
+        .getReplica()
+        .savePlan(flight.withEffects(flight.reservations(), List.of(), List.of(freeze.id())));
+
+    try (TestClient.Feed feed = acme.openFeed("?after=" + freeze.position())) {
+      FeedEvent event = feed.readPlanEvent();
+
+      assertThat(event.reopened()).containsExactly(freeze.id());
+      assertThat(event.plan().id()).isEqualTo(PlanId.REDACTED);
+      assertThat(event.toString()).doesNotContain("secret");
+    }
+  }
+
+  @Test
   void tellsEachOperatorOfItsFlightsUnderNewFreeze() throws Exception {
     PlanId flight = acme.submitPlan(createFlight("acme", "a", 1)).id();
     PlanId rivalFlight =

@@ -10,7 +10,7 @@ Now one scheduler step sends 16 bare dry runs and wakes the thread. Only an admi
 assumed 50 µs. The same search then took 102 to 109 ms, at a lower load average (15 to 19 against 30); the parts were not measured separately.
 A large plan still takes one sliced dry run for each slot: 0.55 s for 10,000 cells and 30 slots.
 
-Not built: after a conflict, trying only the conflict's cell at later delays. A candidate that is already saved would count twice in such a part,
+[Built later](hub-scheduling.md), with a lookup: after a conflict, trying only the conflict's cell at later delays. A candidate that is already saved would count twice in such a part,
 so the search would pass over the caller's own booking, and a repeated `alternatives | submit` would book a second flight.
 
 ## Filing at the shortest delay

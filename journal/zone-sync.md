@@ -1,0 +1,40 @@
+# How do closures follow a publisher's file?
+
+Importing a country's file again doubled its closures, because the default start is part of each id, and a removed zone stayed closed.
+
+## Decision
+
+`ZoneSync` compares the imported zones with the operator's active freezes whose references start with `zones/SOURCE/`. The cluster holds all state. The options were reasoned, not measured.
+
+| question | chosen | rejected, and why |
+|---|---|---|
+| Where does it run? | In the client | In a node: a file has up to 32 MiB, and its cover takes seconds of CPU |
+| What is unchanged? | Equal freezes from the present slot on | Equal ids: they include the start. A hash of the file's text: it misses a wider cover in a new release |
+| How is a zone changed? | By one replacement. If it takes over cells of another changed zone, it is first closed beside its old version, and the replacement names both | Replacements alone: two zones that exchange areas leave one open in between. Always adding and then cancelling: that loses `original_id`, and two runs with different files could cancel both versions |
+| A file with an invalid zone or a missing page | Its valid zones are closed, and nothing is replaced or cancelled | Refusing it: one bad zone would keep a new one open. Replacing: a zone whose second volume is invalid would shrink |
+| A well-formed file that lacks many zones | The same, above 10 and a quarter of its zones | Trusting it: a server's row limit leaves no mark |
+
+A schedule in its last week is imported as occurrences, so an unchanged file looked changed on that day. The comparison therefore expands the first 8 days to slots.
+The first version left the interim closure active after the replacement; the test that interrupts a run after each of its plans found that.
+
+## Formats
+
+- **Flight restrictions** use the merged outline. Its circles have a vertex every 10°, and so lie up to 0.4% of the radius inside: 211 m at 30 NM. The cover adds that. Public parsers disagree on whether
+  `codeTimeZone` applies to the dates; those that compared real notices with their text found UTC. Daily times and limits above sea level close all that they may mean.
+- **Facility maps** close the airspace above each ceiling, as one zone for each airport. `CEILING` alone is still refused, because other publishers mean the top of a closed volume by it.
+- Both readers were tested only on files written from public descriptions, not on the FAA's downloads.
+
+## Cost
+
+The whole command, against one node, with both on three cores that a build shared. Single runs, in seconds.
+
+| file | first run | unchanged |
+|---|---|---|
+| one zone | 3.2 | |
+| Bulgaria's 890 ED-269 zones | 12.0 | 6.5 |
+| 20,000 generated facility map squares of 50 airports | 12.0 | 10.5 |
+
+## The event `reopened`
+
+A feed finds the flights under each closure that a plan replaces, and omits those that the plan still covers. For replays, a plan that replaces a closure gets the index term of closures.
+Plans that an earlier release stored lack it. The event is never sent early, because a late reopening endangers nobody.

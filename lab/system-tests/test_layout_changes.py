@@ -21,6 +21,7 @@ from cluster_harness import (
 
 NODE_A, NODE_B, NODE_C, NODE_D = (f"region{index}-0" for index in range(4))
 # The first region checkpoints its stores at each multiple of the interval, and the next a third of it later.
+ANNOUNCEMENT_SECONDS = 6
 CHECKPOINT_INTERVAL_SECONDS = 5
 
 
@@ -85,12 +86,14 @@ def test_attestation_resumes_after_all_nodes_crash_in_a_handover():
         cluster.submit_plan(create_flight("before", get_slot_start(3600)))
         cluster.kill_nodes(NODE_C)
         command = cluster.start_layout_change([0, 1, 3])
-        wait_until(lambda: read_successor(NODE_A).get("recovery", {}).get("voting"), 90, "the new group votes", 0.005)
+        path = "/v1/configuration?consistency=local"
+        wait_until(lambda: cluster.send_request(path).body.get("version"), 90, "the handover is announced", 0.005)
         # Pausing the command only selects the instant of the handover.
         command.send_signal(signal.SIGSTOP)
         wait_until(
             lambda: all(read_successor(name).get("stage") == "following" for name in names), 60, "all nodes follow"
         )
+        time.sleep(ANNOUNCEMENT_SECONDS)
         checkpoint_time = ((time.time() + 1.5) // CHECKPOINT_INTERVAL_SECONDS + 1) * CHECKPOINT_INTERVAL_SECONDS
         time.sleep(checkpoint_time - 0.95 - time.time())
         command.send_signal(signal.SIGCONT)

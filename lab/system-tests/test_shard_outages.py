@@ -82,7 +82,7 @@ def assert_shard_0_decides_after_failure_in_handover():
             "layout", "change", f"--add-corridors={cluster.write_json({'corridor_networks': [network]})}"
         )
         path = "/v1/configuration?consistency=local"
-        wait_until(lambda: cluster.send_request(path).body.get("version"), 120, "the handover is decided", 0.01)
+        wait_until(lambda: cluster.send_request(path).body.get("version") == 2, 120, "the handover is decided", 0.01)
         cluster.kill_nodes("region0-1")
         flight = create_flight("order", get_slot_start(1800), cells=cells[:1])
         time.sleep(2)

@@ -103,6 +103,7 @@ final class ChangeDriver {
         .or(this::startGroups)
         .or(this::waitForCopies)
         .or(this::waitForLayoutFiles)
+        .or(this::announceHandover)
         .or(this::drainLeavingNodes)
         .or(this::submitHandover);
   }
@@ -232,6 +233,18 @@ final class ChangeDriver {
                     successor.topology().nodes().size(),
                     name,
                     LayoutReport.describeProgress(layouts, progressByNode.get(name)))));
+  }
+
+  private Optional<Wait> announceHandover() {
+    long decidedPosition =
+        progressByNode.values().stream().mapToLong(LayoutProgress::decidedPosition).max().orElse(0);
+    try {
+      return calls.announceHandover(layouts, decidedPosition)
+          ? Optional.empty()
+          : Optional.of(new Wait("announcing", "the handover follows in 6 s"));
+    } catch (RequestException error) {
+      return waitAfterError("announcing", error);
+    }
   }
 
   private Optional<Wait> drainLeavingNodes() {

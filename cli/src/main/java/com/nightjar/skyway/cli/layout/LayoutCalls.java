@@ -10,7 +10,9 @@ import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.ConfigurationChange;
+import com.nightjar.skyway.model.ConfigurationEdit;
 import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.HandoverAnnouncement;
 import com.nightjar.skyway.model.LayoutEdit;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.RequestException;
@@ -142,12 +144,33 @@ final class LayoutCalls {
         return !isAbandonment;
       }
       LayoutEdit edit = new LayoutEdit(predecessorId, successorId, isAbandonment);
-      Plan plan =
-          new ConfigurationChange(configuration.getVersion(), edit).toPlan(operator, "layout");
-      if (client.submitPlan(plan).status() == PlanStatus.ADMITTED) {
+      if (submitEdit(configuration, edit)) {
         return true;
       }
     }
+  }
+
+  /** Announces the handover unless that is done, and returns whether it may be submitted now. */
+  boolean announceHandover(ClusterLayouts layouts, long decidedPosition) {
+    HandoverAnnouncement announcement =
+        new HandoverAnnouncement(
+            layouts.current().id().toString(), String.valueOf(layouts.findSuccessorId()));
+    Configuration configuration = client.readConfiguration().toConfiguration();
+    if (LayoutEdit.findHandover(configuration, announcement.predecessorId()) != null
+        || LayoutEdit.isAbandoned(
+            configuration, announcement.predecessorId(), announcement.successorId())) {
+      return true;
+    }
+    if (!announcement.isOpen(configuration)) {
+      submitEdit(configuration, announcement);
+    }
+    return announcement.allowsHandover(configuration, decidedPosition);
+  }
+
+  /** Returns whether {@code edit} is admitted. */
+  private boolean submitEdit(Configuration base, ConfigurationEdit edit) {
+    Plan plan = new ConfigurationChange(base.getVersion(), edit).toPlan(operator, "layout");
+    return client.submitPlan(plan).status() == PlanStatus.ADMITTED;
   }
 
   private JsonNode sendStep(Topology.Node node, LayoutStep step) {

@@ -12,7 +12,8 @@ public sealed interface ConfigurationEdit
         TokenKeySet,
         TokenIssuers,
         RetentionEdit,
-        DamagedZones {
+        DamagedZones,
+        HandoverAnnouncement {
   /** The kinds of edits. The ordinals are stored. */
   @SuppressWarnings("ImmutableEnumChecker") // The readers have no state.
   enum Kind {
@@ -22,7 +23,8 @@ public sealed interface ConfigurationEdit
     TOKEN_ISSUERS(TokenIssuers.class, TokenIssuers::readFrom),
     RETENTION(RetentionEdit.class, RetentionEdit::readFrom),
     LAYOUT(LayoutEdit.class, LayoutEdit::readFrom),
-    DAMAGED_ZONES(DamagedZones.class, DamagedZones::readFrom);
+    DAMAGED_ZONES(DamagedZones.class, DamagedZones::readFrom),
+    HANDOVER_ANNOUNCEMENT(HandoverAnnouncement.class, HandoverAnnouncement::readFrom);
 
     public static final List<Kind> ALL = List.of(values());
 

@@ -2,6 +2,8 @@ package com.nightjar.skyway.simulator;
 
 import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.ConfigurationChange;
+import com.nightjar.skyway.model.ConfigurationEdit;
+import com.nightjar.skyway.model.HandoverAnnouncement;
 import com.nightjar.skyway.model.LayoutEdit;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Topology;
@@ -36,6 +38,7 @@ final class LayoutChange {
   private Decision decision = Decision.HAND_OVER;
   private final List<SimulatedNode> unmarkedNodes;
   private boolean isReady;
+  private boolean isAnnounced;
   private boolean isFinished;
 
   /** Starts a successor on {@code machines}, which are in the order of its node indexes. */
@@ -96,9 +99,9 @@ final class LayoutChange {
     decision = newDecision;
   }
 
-  /** Returns whether a majority of each new group has kept up with the predecessor. */
+  /** Returns whether a majority of each new group has kept up, and the handover is announced. */
   boolean isReady() {
-    return isReady;
+    return isReady && isAnnounced;
   }
 
   /** Returns whether one of the two generations is deleted. */
@@ -124,10 +127,11 @@ final class LayoutChange {
             new OperatorStatement.NewGroup(node.getRecoveryStatus().incarnation()));
       }
     }
-    if (isReady && (decision == Decision.HAND_OVER || decision == Decision.BOTH)) {
+    announceHandover();
+    if (isReady() && (decision == Decision.HAND_OVER || decision == Decision.BOTH)) {
       submitEdit(/* isAbandonment= */ false);
     }
-    if (!isFinished && (decision == Decision.ABANDON || (isReady && decision == Decision.BOTH))) {
+    if (!isFinished && (decision == Decision.ABANDON || (isReady() && decision == Decision.BOTH))) {
       submitEdit(/* isAbandonment= */ true);
     }
     if (!isFinished) {
@@ -147,9 +151,29 @@ final class LayoutChange {
     return unmarkedNodes.isEmpty();
   }
 
+  /** Unlike the command, it announces during the copy, so that a schedule has more handovers. */
+  private void announceHandover() {
+    SimulatedNode node = drawPredecessorNode();
+    if (node.getProcess() instanceof SimulatedProcess process) {
+      Configuration configuration = process.getRegistry().getConfiguration();
+      HandoverAnnouncement announcement =
+          new HandoverAnnouncement(predecessor.getId(), successor.getId());
+      isAnnounced |= announcement.allowsHandover(configuration, process.getStatus().through());
+      if (!announcement.isOpen(configuration)
+          && decision != Decision.ABANDON
+          && LayoutEdit.findHandover(configuration, predecessor.getId()) == null
+          && !LayoutEdit.isAbandoned(configuration, predecessor.getId(), successor.getId())) {
+        submitChange(node, configuration, announcement);
+      }
+    }
+  }
+
+  private SimulatedNode drawPredecessorNode() {
+    return predecessor.getNodes().get(cluster.getRandom().nextInt(predecessor.getNodes().size()));
+  }
+
   private void submitEdit(boolean isAbandonment) {
-    SimulatedNode node =
-        predecessor.getNodes().get(cluster.getRandom().nextInt(predecessor.getNodes().size()));
+    SimulatedNode node = drawPredecessorNode();
     SimulatedProcess process = node.getProcess();
     if (process == null) {
       return;
@@ -160,13 +184,17 @@ final class LayoutChange {
     } else if (decision == Decision.BOTH
         || LayoutEdit.findHandover(configuration, predecessor.getId()) == null) {
       LayoutEdit edit = new LayoutEdit(predecessor.getId(), successor.getId(), isAbandonment);
-      history.submitPlan(
-          node,
-          new ConfigurationChange(configuration.getVersion(), edit).toPlan("authority", "layout"),
-          Positions.ORIGIN,
-          2000,
-          _ -> {});
+      submitChange(node, configuration, edit);
     }
+  }
+
+  private void submitChange(SimulatedNode node, Configuration base, ConfigurationEdit edit) {
+    history.submitPlan(
+        node,
+        new ConfigurationChange(base.getVersion(), edit).toPlan("authority", "layout"),
+        Positions.ORIGIN,
+        2000,
+        _ -> {});
   }
 
   private Configuration findLatestConfiguration() {

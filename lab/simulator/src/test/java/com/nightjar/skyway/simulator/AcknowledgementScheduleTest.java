@@ -8,6 +8,7 @@ import com.nightjar.skyway.replica.Acknowledgement;
 import com.nightjar.skyway.replica.Submission;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** How long a submission with {@code wait_ms=0} takes while one of five nodes fails. */
@@ -29,19 +30,33 @@ final class AcknowledgementScheduleTest {
     assertThat(measureMaxLatencyMicros()).isLessThan(MAX_COMMIT_MICROS);
   }
 
-  /** Expects the known issue acknowledgement-waits-for-watermark. */
   @Test
-  void waitsBeyondCommitWhileLiveLeaderLags() {
+  void acknowledgesAtCommitAfterAbandonedLayoutChange() {
+    LayoutChange change = LayoutScheduleTest.prepareChange(script, 5, 1);
+    change.setDecision(LayoutChange.Decision.ABANDON);
+    script.cluster.requireProgress("the abandonment", 10 * SECOND_MICROS, change::isFinished);
+
+    acknowledgesAtCommitWhileLiveLeaderLags();
+  }
+
+  @Test
+  void acknowledgesAtCommitWhileLiveLeaderLags() {
     script.cluster.setClocksAhead(nodes, -1_300_000);
     script.loop.runFor(30 * SECOND_MICROS);
     // Node 0 receives frames from a bare majority, which includes its own wrong clock.
     script.cluster.getNetwork().setFilter((sender, receiver, _) -> receiver == 0 && sender > 2);
     nodes.stream().skip(1).forEach(node -> node.getMachine().correctClock());
-    assertThat(measureMaxLatencyMicros()).isBetween(MAX_COMMIT_MICROS, 2 * SECOND_MICROS);
+    // The elections that end the lag delay the commit itself of the plans of the last 150 ms.
+    assertThat(measureLatenciesMicros().filter(micros -> micros >= MAX_COMMIT_MICROS).count())
+        .isLessThanOrEqualTo(3);
   }
 
-  /** Sends 20 plans a second for 15 s, and returns the longest wait for an acknowledgement. */
   private long measureMaxLatencyMicros() {
+    return measureLatenciesMicros().max().orElseThrow();
+  }
+
+  /** Sends 20 plans a second for 15 s, and returns the waits for their acknowledgements. */
+  private LongStream measureLatenciesMicros() {
     List<History.Exchange<Submission, Acknowledgement>> exchanges = new ArrayList<>();
     for (int index = 0; index < 300; index++) {
       exchanges.add(
@@ -59,8 +74,6 @@ final class AcknowledgementScheduleTest {
     script.loop.runFor(6 * SECOND_MICROS);
     return exchanges.stream()
         .filter(exchange -> exchange.result != null)
-        .mapToLong(exchange -> exchange.receiveMicros - exchange.sendMicros)
-        .max()
-        .orElseThrow();
+        .mapToLong(exchange -> exchange.receiveMicros - exchange.sendMicros);
   }
 }

@@ -157,6 +157,7 @@ final class HandoverScheduleTest {
     submitFullFlight(Status.ADMITTED);
     SimulatedNode gateway = script.getNode(0, 0);
     LayoutChange change = startChange(3, 4, 0);
+    script.cluster.requireProgress("the announcement", 10 * SECOND_MICROS, change::isReady);
     script.loop.runFor(3 * SECOND_MICROS);
     script.loop.scheduleTask(crashMillis * 1000, gateway::crashNode);
 

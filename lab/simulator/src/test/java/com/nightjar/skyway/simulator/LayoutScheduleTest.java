@@ -9,6 +9,7 @@ import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.HandoverAnnouncement;
 import com.nightjar.skyway.model.LayoutEdit;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
@@ -106,18 +107,19 @@ final class LayoutScheduleTest {
     LayoutChange change = prepareChange(script, 3, 1);
     SimulatedProcess copy = change.getSuccessor().getNodes().getFirst().getProcess();
 
+    long copiedCount = copy.getStatus().engine().livePlanCount();
     copy.getRegistry().publishOtherGeneration(0, /* pausesCopy= */ true);
     script.submitPlan(node, createUniqueFlight(script, 0));
     node.getProcess().getRegistry().publishOtherGeneration(1 << 30, /* pausesCopy= */ false);
     script.loop.runFor(20 * SECOND_MICROS);
 
-    assertThat(copy.getStatus().engine().livePlanCount()).isZero();
+    assertThat(copy.getStatus().engine().livePlanCount()).isEqualTo(copiedCount);
     assertThat(script.awaitError(script.sendPlan(node, createUniqueFlight(script, 1))))
         .isEqualTo(ErrorCode.OVERLOADED);
     copy.getRegistry().publishOtherGeneration(0, /* pausesCopy= */ false);
     node.getProcess().getRegistry().publishOtherGeneration(0, /* pausesCopy= */ false);
     script.loop.runFor(5 * SECOND_MICROS);
-    assertThat(copy.getStatus().engine().livePlanCount()).isPositive();
+    assertThat(copy.getStatus().engine().livePlanCount()).isGreaterThan(copiedCount);
     finishChange(script, change);
     script.checkPromises();
   }
@@ -190,7 +192,7 @@ final class LayoutScheduleTest {
     LayoutEdit edit =
         new LayoutEdit(
             script.cluster.getGeneration().getId(), change.getSuccessor().getId(), false);
-    Plan handover = new ConfigurationChange(0, edit).toPlan("authority", "layout");
+    Plan handover = new ConfigurationChange(1, edit).toPlan("authority", "layout");
     // Only the node of the plan's home shard can take it.
     script.sendPlan(script.getNode(0, 0), handover);
     script.sendPlan(script.getNode(1, 0), handover);
@@ -390,13 +392,33 @@ final class LayoutScheduleTest {
   }
 
   @Test
+  void refusesHandoverUntilItsAnnouncementIsOldEnough() {
+    ScriptedCluster script = new ScriptedCluster(3, 1);
+    SimulatedNode node = script.getNode(0, 0);
+    HandoverAnnouncement announcement =
+        new HandoverAnnouncement(node.getGeneration().getId(), "next");
+    LayoutEdit edit = announcement.createHandover();
+    Plan unannounced = new ConfigurationChange(0, edit).toPlan("authority", "layout");
+    assertThat(script.awaitError(script.sendPlan(node, unannounced)))
+        .isEqualTo(ErrorCode.UNAVAILABLE);
+
+    script.submitPlan(node, new ConfigurationChange(0, announcement).toPlan("authority", "layout"));
+    script.loop.runFor(5 * SECOND_MICROS);
+    Plan handover = new ConfigurationChange(1, edit).toPlan("authority", "layout");
+    assertThat(script.awaitError(script.sendPlan(node, handover))).isEqualTo(ErrorCode.UNAVAILABLE);
+
+    script.loop.runFor(SECOND_MICROS);
+    assertThat(script.awaitStatus(script.sendPlan(node, handover))).isEqualTo(Status.ADMITTED);
+  }
+
+  @Test
   void handoverAfterAbandonmentHasNoEffect() {
     ScriptedCluster script = new ScriptedCluster(3, 1);
     LayoutChange change = prepareChange(script, 3, 2);
     SimulatedNode node = script.getNode(0, 0);
-    for (int version = 0; version < 2; version++) {
+    for (int version = 1; version < 3; version++) {
       LayoutEdit edit =
-          new LayoutEdit(node.getGeneration().getId(), change.getSuccessor().getId(), version == 0);
+          new LayoutEdit(node.getGeneration().getId(), change.getSuccessor().getId(), version == 1);
       assertThat(
               script.awaitStatus(
                   script.sendPlan(

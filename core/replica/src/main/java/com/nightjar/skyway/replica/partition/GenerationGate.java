@@ -5,6 +5,7 @@ import com.nightjar.skyway.engine.Engine;
 import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
+import com.nightjar.skyway.model.HandoverAnnouncement;
 import com.nightjar.skyway.model.LayoutEdit;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.replica.Generation;
@@ -34,6 +35,12 @@ final class GenerationGate {
 
   /** The attempts that may end this generation, until the configuration has their outcome. */
   private final TreeSet<AttemptKey> handoverAttempts = new TreeSet<>();
+
+  /** The attempts that announce a handover, likewise. */
+  private final TreeSet<AttemptKey> announcementAttempts = new TreeSet<>();
+
+  /** The lowest position of an open announcement in the configuration, or none. */
+  private long announcedPosition = GenerationStatus.UNKNOWN_POSITION;
 
   private Configuration configuration = Configuration.INITIAL;
   private GenerationRange range;
@@ -74,6 +81,8 @@ final class GenerationGate {
       handoverAttempts.add(new AttemptKey(position, plan.id()));
       minEndPosition = Math.min(minEndPosition, position + LayoutEdit.HANDOVER_DELAY);
       maxWatermark = Math.min(maxWatermark, minEndPosition);
+    } else if (HandoverAnnouncement.isAnnouncement(plan, generation.id())) {
+      announcementAttempts.add(new AttemptKey(position, plan.id()));
     }
   }
 
@@ -83,7 +92,9 @@ final class GenerationGate {
   }
 
   void removeAttempt(Attempt attempt) {
-    handoverAttempts.remove(new AttemptKey(attempt.getPosition(), attempt.getPlan().id()));
+    AttemptKey key = new AttemptKey(attempt.getPosition(), attempt.getPlan().id());
+    handoverAttempts.remove(key);
+    announcementAttempts.remove(key);
   }
 
   void advanceWatermark(int stream, long position) {
@@ -92,11 +103,24 @@ final class GenerationGate {
 
   /**
    * Returns the highest position that is certainly not above the generation's end. A handover that
-   * this partition has not seen lies above its closed position.
+   * this partition has not seen lies above its closed position, and so does an unseen announcement.
    */
   long getMaxCommitPosition() {
     long closedPosition = Math.max(health.getLowestWatermark(), engine.getAppendPosition());
-    return Math.min(minEndPosition, closedPosition + LayoutEdit.HANDOVER_DELAY);
+    long minAnnouncedPosition = Math.min(closedPosition, announcedPosition);
+    if (!announcementAttempts.isEmpty()) {
+      minAnnouncedPosition =
+          Math.min(minAnnouncedPosition, announcementAttempts.first().position());
+    }
+    long minHandoverPosition =
+        Math.max(closedPosition, minAnnouncedPosition + HandoverAnnouncement.LEAD);
+    return Math.min(minEndPosition, minHandoverPosition + LayoutEdit.HANDOVER_DELAY);
+  }
+
+  /** Returns whether stamping {@code plan} now could void a commit that a node has acted on. */
+  boolean isPrematureHandover(EncodedPlan plan) {
+    return HandoverAnnouncement.isPrematureHandover(
+        plan, configuration, engine.getAppendPosition());
   }
 
   /** Returns a position above the end if a successor may acknowledge plans, or else the origin. */
@@ -138,15 +162,16 @@ final class GenerationGate {
     if (engine.getConfiguration().getVersion() != configuration.getVersion()) {
       configuration = engine.getConfiguration();
       range = GenerationRange.findRange(generation, configuration);
+      announcedPosition =
+          HandoverAnnouncement.findOpenPositions(configuration, generation.id()).values().stream()
+              .reduce(GenerationStatus.UNKNOWN_POSITION, Math::min);
       registry.publishGenerationRange(range);
       if (range.isAbandoned()) {
         health.stopServing("its layout change was abandoned");
       }
     }
-    while (!handoverAttempts.isEmpty()
-        && handoverAttempts.first().position() <= engine.getAppliedPosition()) {
-      handoverAttempts.removeFirst();
-    }
+    removeAppliedAttempts(handoverAttempts);
+    removeAppliedAttempts(announcementAttempts);
     minEndPosition =
         handoverAttempts.isEmpty()
             ? range.endPosition()
@@ -163,5 +188,11 @@ final class GenerationGate {
       advanceWatermark(stream, health.getWatermark(stream));
     }
     return true;
+  }
+
+  private void removeAppliedAttempts(TreeSet<AttemptKey> attempts) {
+    while (!attempts.isEmpty() && attempts.first().position() <= engine.getAppliedPosition()) {
+      attempts.removeFirst();
+    }
   }
 }

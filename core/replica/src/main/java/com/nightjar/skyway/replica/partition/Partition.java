@@ -6,10 +6,12 @@ import com.nightjar.skyway.engine.EngineConfig;
 import com.nightjar.skyway.engine.EngineListener;
 import com.nightjar.skyway.engine.EngineStatistics;
 import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Evidence;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Verdict;
 import com.nightjar.skyway.replica.Acknowledgement;
@@ -285,6 +287,11 @@ public final class Partition {
       reader.repeatVerdict(decided, submit.after(), handler);
     } else if (gate.hasEnded()) {
       handler.onError(NodeStatus.createEndedError());
+    } else if (gate.isPrematureHandover(submit.plan())) {
+      handler.onError(
+          new RequestException(
+              ErrorCode.UNAVAILABLE,
+              "the handover's announcement is missing or too recent; this attempt is not saved"));
     } else {
       submissions.submitPlan(
           submit

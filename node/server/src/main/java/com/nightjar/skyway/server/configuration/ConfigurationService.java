@@ -10,6 +10,7 @@ import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.model.ConfigurationEdit;
 import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.HandoverAnnouncement;
 import com.nightjar.skyway.model.LayoutEdit;
 import com.nightjar.skyway.model.OperatorSettings;
 import com.nightjar.skyway.model.Plan;
@@ -225,6 +226,8 @@ public final class ConfigurationService {
     }
     if (edit instanceof LayoutEdit layoutEdit) {
       layouts.checkEdit(change.baseVersion(), layoutEdit);
+    } else if (edit instanceof HandoverAnnouncement announcement) {
+      layouts.checkEdit(change.baseVersion(), announcement.createHandover());
     }
     if (edit instanceof OperatorSettings settings
         && settings.suspended()

@@ -4,6 +4,7 @@ import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.ConfigurationEdit;
 import com.nightjar.skyway.model.DamagedZones;
 import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.HandoverAnnouncement;
 import com.nightjar.skyway.model.LayoutEdit;
 import com.nightjar.skyway.model.OperatorSettings;
 import com.nightjar.skyway.model.RequestException;
@@ -127,7 +128,8 @@ public final class RefusalGuard {
           concernsAccess
               && (caller.operator() == null || settings.operator().equals(caller.operator()));
       case TokenKeySet _, TokenIssuers _ -> refusal.getCode() == ErrorCode.UNAUTHENTICATED;
-      case LayoutEdit _ -> !concernsAccess && caller.scopes().contains(Scope.CONFIGURATION);
+      case LayoutEdit _, HandoverAnnouncement _ ->
+          !concernsAccess && caller.scopes().contains(Scope.CONFIGURATION);
       case RuleEdit _, RetentionEdit _, DamagedZones _ -> false;
     };
   }

@@ -32,7 +32,7 @@ final class ConnectionInitializer extends ChannelInitializer<Channel> {
 
   static final int MAX_HEADER_BYTES = 16 << 10;
 
-  /** Each change of writability visits every stream, so a batch of verdicts must fit below it. */
+  /** DATA frames wait above it, so a batch of verdicts must fit below it. */
   private static final WriteBufferWaterMark HTTP2_WATER_MARK =
       new WriteBufferWaterMark(512 << 10, 1 << 20);
 
@@ -98,12 +98,13 @@ final class ConnectionInitializer extends ChannelInitializer<Channel> {
       }
       context.channel().config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, !matchesPreface);
       if (matchesPreface) {
+        input.skipBytes(length);
 
         context.channel().config().setWriteBufferWaterMark(HTTP2_WATER_MARK);
       }
       List<ChannelHandler> handlers =
           matchesPreface
-              ? List.of(Http2Handler.create(router, timeout))
+              ? List.of(new Http2Handler(router, timeout))
               : createHttp1Handlers(timeout);
       handlers.forEach(handler -> context.pipeline().addBefore(ERROR_HANDLER_NAME, null, handler));
       context.pipeline().remove(this);

@@ -26,6 +26,12 @@ final class Http2TestConnection implements AutoCloseable {
   private static final int END_STREAM = 1;
   private static final int END_HEADERS = 4;
 
+  record Frame(byte type, boolean isLast, int streamId, ByteBuffer payload) {
+    String getText() {
+      return StandardCharsets.UTF_8.decode(payload.duplicate()).toString();
+    }
+  }
+
   private final Socket socket;
   final DefaultHttp2HeadersEncoder encoder = new DefaultHttp2HeadersEncoder();
   private final DefaultHttp2HeadersDecoder decoder = new DefaultHttp2HeadersDecoder();
@@ -37,6 +43,7 @@ final class Http2TestConnection implements AutoCloseable {
   Http2TestConnection(Socket socket) throws IOException {
     this.socket = socket;
     socket.setSoTimeout(30_000);
+    socket.setTcpNoDelay(true);
     socket
         .getOutputStream()
         .write("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".getBytes(StandardCharsets.UTF_8));
@@ -53,7 +60,6 @@ final class Http2TestConnection implements AutoCloseable {
     SSLParameters parameters = socket.getSSLParameters();
     parameters.setApplicationProtocols(new String[] {"h2"});
     socket.setSSLParameters(parameters);
-    socket.setTcpNoDelay(true);
     return new Http2TestConnection(socket);
   }
 
@@ -94,24 +100,32 @@ final class Http2TestConnection implements AutoCloseable {
   String readEvent() throws IOException, Http2Exception {
     String event;
     do {
-      event = readFrame();
+      event = describeFrame(readFrame());
     } while (event == null);
     return event;
   }
 
-  private String readFrame() throws IOException, Http2Exception {
+  Frame readFrame() throws IOException {
     DataInputStream input = new DataInputStream(socket.getInputStream());
     int lengthAndType = input.readInt();
-    String suffix = (input.readByte() & END_STREAM) != 0 ? " end" : "";
+    boolean isLast = (input.readByte() & END_STREAM) != 0;
     int streamId = input.readInt();
-    byte[] payload = input.readNBytes(lengthAndType >>> 8);
-    return switch ((byte) lengthAndType) {
-      case Http2FrameTypes.DATA ->
-          streamId + " " + new String(payload, StandardCharsets.UTF_8) + suffix;
+    return new Frame(
+        (byte) lengthAndType,
+        isLast,
+        streamId,
+        ByteBuffer.wrap(input.readNBytes(lengthAndType >>> 8)));
+  }
+
+  private String describeFrame(Frame frame) throws Http2Exception {
+    int streamId = frame.streamId();
+    String suffix = frame.isLast() ? " end" : "";
+    return switch (frame.type()) {
+      case Http2FrameTypes.DATA -> streamId + " " + frame.getText() + suffix;
       case Http2FrameTypes.HEADERS ->
           streamId
               + " "
-              + decoder.decodeHeaders(streamId, Unpooled.wrappedBuffer(payload)).status()
+              + decoder.decodeHeaders(streamId, Unpooled.wrappedBuffer(frame.payload())).status()
               + suffix;
       case Http2FrameTypes.RST_STREAM -> streamId + " reset";
       case Http2FrameTypes.GO_AWAY -> "0 go away";

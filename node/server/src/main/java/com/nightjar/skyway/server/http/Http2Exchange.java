@@ -1,0 +1,195 @@
+package com.nightjar.skyway.server.http;
+
+import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.server.limits.BufferBudget;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http2.DefaultHttp2Headers;
+import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.util.concurrent.Future;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/** One stream of an {@link Http2Session}. */
+final class Http2Exchange extends Exchange {
+  private static final long UNKNOWN_LENGTH = -1;
+
+  final int streamId;
+  final Http2FlowController.StreamWindow window;
+  private final Http2Session session;
+  private long contentLength = UNKNOWN_LENGTH;
+  private long bodyBytes;
+  private int unacknowledgedBytes;
+  private long progressNanos = System.nanoTime();
+  private boolean isTimerSuspended;
+  private boolean hasRequestEnded;
+  private boolean hasResponseEnded;
+
+  Http2Exchange(Http2Session session, int streamId, Http2Headers headers) {
+    super(
+        session.router,
+        session.context.channel(),
+        HttpMethod.HEAD.asciiName().contentEquals(headers.method()));
+    this.session = session;
+    this.streamId = streamId;
+    window = session.flowController.createWindow(streamId);
+  }
+
+  void receiveHeaders(Http2Headers headers, boolean hasBody) throws Http2Exception {
+    CharSequence method = headers.method();
+    // CONNECT has no path.
+    CharSequence target = headers.path() instanceof CharSequence path ? path : headers.authority();
+    if (method == null || target == null) {
+      throw createProtocolError("the request lacks :method or :path");
+    }
+    try {
+      contentLength =
+          HttpUtil.normalizeAndGetContentLength(
+              headers.getAll(HttpHeaderNames.CONTENT_LENGTH), false, true);
+    } catch (IllegalArgumentException _) {
+      throw createProtocolError("content-length is not one non-negative integer");
+    }
+    if (measureHeaders(headers) > ConnectionInitializer.MAX_HEADER_BYTES) {
+      refuseRequest(
+          RequestException.createInvalid(
+              "the request's headers exceed the limit of %d bytes",
+              ConnectionInitializer.MAX_HEADER_BYTES));
+      return;
+    }
+    receiveHead(
+        new RequestHead(
+            method.toString(),
+            target.toString(),
+            headers::get,
+            RequestHead.estimateBytes(headers.iterator())),
+        Math.max(contentLength, 0),
+        hasBody,
+        headers.contains(HttpHeaderNames.EXPECT, HttpHeaderValues.CONTINUE, true));
+  }
+
+  void receiveData(ByteBuf data, int padding, boolean isLast) throws Http2Exception {
+    if (hasRequestEnded) {
+      throw Http2Exception.streamError(streamId, Http2Error.STREAM_CLOSED, "the request has ended");
+    }
+    bodyBytes += data.readableBytes();
+    if (contentLength != UNKNOWN_LENGTH
+        && (isLast ? bodyBytes != contentLength : bodyBytes > contentLength)) {
+      throw createProtocolError("the body's length differs from content-length");
+    }
+    hasRequestEnded = isLast;
+    unacknowledgedBytes += data.readableBytes() + padding;
+    if (!isLast && unacknowledgedBytes >= Http2Session.STREAM_WINDOW_BYTES / 2) {
+      session.output.writeWindowUpdate(streamId, unacknowledgedBytes);
+      unacknowledgedBytes = 0;
+    }
+    receiveContent(data, isLast);
+    closeIfEnded();
+  }
+
+  boolean isIdle(long nowNanos, long timeoutNanos) {
+    return !isTimerSuspended && nowNanos - progressNanos >= timeoutNanos;
+  }
+
+  @Override
+  boolean hasManyStreams() {
+    return session.hasManyStreams();
+  }
+
+  @Override
+  void writeContinue() {
+    session.output.writeHeaders(streamId, createHeaders(HttpResponseStatus.CONTINUE), false);
+  }
+
+  @Override
+  Future<?> writeResponse(Response response) {
+    if (!isTokenless()) {
+      session.enlargeHeaderTable();
+    }
+    Http2Headers headers = createHeaders(HttpResponseStatus.valueOf(response.status()));
+    headers.add(HttpHeaderNames.CONTENT_TYPE, response.contentType());
+    response.extraHeaders().forEach(header -> headers.add(header.name(), header.value()));
+    boolean isComplete = response.stream() == null;
+    if (isComplete) {
+      headers.addInt(HttpHeaderNames.CONTENT_LENGTH, response.content().remaining());
+    }
+    boolean hasContent = !isHeadMethod && response.content().hasRemaining();
+    session.output.writeHeaders(streamId, headers, isComplete && !hasContent);
+    Future<?> write =
+        hasContent
+            ? window.writeData(Unpooled.wrappedBuffer(response.content()), true)
+            : session.output.getWriteFuture();
+    if (isDiscarding()) {
+      write.addListener(_ -> finishExchange());
+    }
+    return write;
+  }
+
+  @Override
+  Future<?> writeChunk(BodyStream.Chunk chunk) {
+    return window.writeData(chunk.content(), chunk.isLast());
+  }
+
+  @Override
+  void finishExchange() {
+    hasResponseEnded = true;
+    closeIfEnded();
+  }
+
+  @Override
+  void abortExchange() {
+    if (!session.closeStream(streamId)) {
+      return;
+    }
+    session.output.writeReset(streamId, Http2Error.CANCEL);
+    if (isTokenless()) {
+      Future<?> timeout =
+          session
+              .context
+              .executor()
+              .schedule(
+                  this::closeConnection, BufferBudget.EXCESS_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+      session.output.getWriteFuture().addListener(_ -> timeout.cancel(false));
+    }
+  }
+
+  @Override
+  void suspendTimer() {
+    isTimerSuspended = true;
+  }
+
+  @Override
+  void resumeTimer() {
+    isTimerSuspended = false;
+    progressNanos = System.nanoTime();
+  }
+
+  static Http2Headers createHeaders(HttpResponseStatus status) {
+    return new DefaultHttp2Headers(false, 2).status(status.codeAsText());
+  }
+
+  /** Returns the size as RFC 9113, 6.5.2 counts it. */
+  private static int measureHeaders(Http2Headers headers) {
+    int byteCount = 0;
+    for (Map.Entry<CharSequence, CharSequence> field : headers) {
+      byteCount += field.getKey().length() + field.getValue().length() + 32;
+    }
+    return byteCount;
+  }
+
+  private void closeIfEnded() {
+    if (hasRequestEnded && hasResponseEnded) {
+      session.closeStream(streamId);
+    }
+  }
+
+  private Http2Exception createProtocolError(String message) {
+    return Http2Exception.streamError(streamId, Http2Error.PROTOCOL_ERROR, "%s", message);
+  }
+}

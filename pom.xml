@@ -17,6 +17,7 @@
     <module>core/sharding</module>
     <module>core/membership</module>
     <module>core/engine</module>
+    <module>core/link</module>
     <module>core/replication</module>
     <module>core/storage</module>
     <module>core/replica</module>
@@ -111,6 +112,11 @@
       <dependency>
         <groupId>com.nightjar.skyway</groupId>
         <artifactId>skyway-engine</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>com.nightjar.skyway</groupId>
+        <artifactId>skyway-link</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

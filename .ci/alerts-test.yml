@@ -142,14 +142,16 @@ tests:
           - {labels: '{alertname="SkywayLogOutputBlocked", severity="warning"}', value: 1}
           - {labels: '{alertname="SkywayClockLag", severity="warning"}', value: 1}
 
-  - name: a host without BBR is reported
+  - name: a host without BBR and UDP is reported
     interval: 1m
     input_series:
       - {series: 'up{job="skyway", shard="0", instance="a"}', values: 1x15}
       - {series: 'skyway_serving{job="skyway", shard="0", instance="a"}', values: 1x15}
+      - {series: 'skyway_peer_tcp_links{job="skyway", shard="0", instance="a"}', values: 2x15}
       - {series: 'skyway_peer_bbr_available{job="skyway", shard="0", instance="a"}', values: 0x15}
     promql_expr_test:
       - expr: count by (alertname, severity) (ALERTS{alertstate="firing"}) > bool 0
         eval_time: 15m
         exp_samples:
           - {labels: '{alertname="SkywayBbrMissing", severity="warning"}', value: 1}
+          - {labels: '{alertname="SkywayUdpBlocked", severity="warning"}', value: 1}

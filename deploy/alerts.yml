@@ -181,10 +181,18 @@ groups:
           summary: "{{ $labels.instance }} rejects peer connections."
           description: "Its log has the reason: another cluster's configuration, or a wrong or expired certificate."
 
+      - alert: SkywayUdpBlocked
+        expr: skyway_peer_tcp_links > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} replicates over TCP to {{ $value }} peers, so each lost packet delays verdicts by a round trip."
+          description: "Open peer_port for UDP between the nodes that skyway cluster status names. The path's MTU must be at least 1,280."
+
       - alert: SkywayBbrMissing
         expr: skyway_peer_bbr_available == 0
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} cannot use BBR, so a little packet loss would limit its links to a few Mbit/s."
+          summary: "{{ $labels.instance }} cannot use BBR, so a little packet loss would limit its snapshots to a few Mbit/s."
           description: "Install deploy/skyway-modules.conf on its host, run modprobe tcp_bbr, and restart the node."

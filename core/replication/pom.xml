@@ -22,6 +22,10 @@
   <dependencies>
     <dependency>
       <groupId>com.nightjar.skyway</groupId>
+      <artifactId>skyway-link</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.nightjar.skyway</groupId>
       <artifactId>skyway-model</artifactId>
       <scope>test</scope>
     </dependency>

@@ -1432,7 +1432,8 @@ components:
         verdict_latency: {type: object, description: Diagnostics whose fields may change.}
         waiting_request_count: {type: integer}
         disk_level: {type: string, enum: [normal, full, exhausted], description: Which new plans the node's own disk has space for.}
-        bbr_available: {type: boolean, description: "Whether bulk transfers and links that lose packets use BBR, instead of the host's default congestion control."}
+        bbr_available: {type: boolean, description: "Whether bulk transfers and other TCP connections that lose packets use BBR, instead of the host's default congestion control."}
+        datagram_bytes_by_peer: {type: object, additionalProperties: {type: integer}, description: "The size of a full datagram to each connected node of the shard group, or 0 if replication uses TCP."}
         replication: {type: object, description: Diagnostics whose fields may change.}
         engine: {type: object, description: Diagnostics whose fields may change.}
         counters: {type: object, additionalProperties: {type: integer, format: int64}}

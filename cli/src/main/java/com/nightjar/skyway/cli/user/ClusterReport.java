@@ -9,10 +9,13 @@ import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.replica.MemoryLevel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,11 +113,26 @@ record ClusterReport(int servingCount, boolean hasMajority, List<NodeReport> nod
           && !status.path("bbr_available").asBoolean(true)
           && listGroup(node).size() > 1) {
         problems.add(
-            "region %s: %s lacks BBR, so packet loss limits its links; load the kernel module tcp_bbr, and restart it"
+            "region %s: %s lacks BBR, so packet loss limits its snapshots; load the kernel module tcp_bbr, and restart it"
                 .formatted(node.region(), node.name()));
       }
+      describeTcpLinks(node).ifPresent(problems::add);
     }
     return problems;
+  }
+
+  private static Optional<String> describeTcpLinks(NodeReport node) {
+    List<String> peers =
+        Stream.ofNullable(node.status())
+            .flatMap(status -> status.path("datagram_bytes_by_peer").properties().stream())
+            .filter(entry -> entry.getValue().asInt() == 0)
+            .map(Map.Entry::getKey)
+            .toList();
+    return peers.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "region %s: %s replicates over TCP to %s, so packet loss delays verdicts; open peer_port for UDP, with an MTU of at least 1,280"
+                .formatted(node.region(), node.name(), String.join(", ", peers)));
   }
 
   /**

@@ -56,6 +56,20 @@ class ClusterReportTest {
   }
 
   @Test
+  void namesLinksThatUseTcp() {
+    ClusterReport report = createReport(new int[][] {{0, 30, 50}, {30, 0, 40}, {50, 40, 0}});
+    ((ObjectNode) report.nodes().getLast().status())
+        .putObject("datagram_bytes_by_peer")
+        .put("a-0", 1_200)
+        .put("b-0", 0);
+
+    assertThat(report.listPeerProblems())
+        .singleElement()
+        .asString()
+        .startsWith("region c: c-0 replicates over TCP to b-0, so");
+  }
+
+  @Test
   void namesNodeWithoutBbr() {
     ClusterReport report = createReport(new int[][] {{0, 30, 50}, {30, 0, 40}, {50, 40, 0}});
     ((ObjectNode) report.nodes().getLast().status()).put("bbr_available", false);

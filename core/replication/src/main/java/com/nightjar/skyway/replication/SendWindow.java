@@ -1,5 +1,6 @@
 package com.nightjar.skyway.replication;
 
+import com.nightjar.skyway.link.QueueDelayFilter;
 import java.util.ArrayDeque;
 
 /**

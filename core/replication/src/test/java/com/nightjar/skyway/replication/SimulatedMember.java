@@ -183,7 +183,7 @@ final class SimulatedMember implements ReplicationEnvironment {
   @Override
   public void sendFrame(int peer, ByteBuffer frame) {
     sentFrameCounts[peer]++;
-    group.network.sendFrame(index, peer, frame, 0);
+    group.network.sendLiveFrame(index, peer, frame);
   }
 
   @Override

@@ -24,6 +24,9 @@ final class SimulatedNetwork {
 
   long bottleneckBytesPerSecond;
 
+  /** If set, it carries the live frames. */
+  SimulatedConnections connections;
+
   private final Map<Integer, Long> idleAtMicrosByBottleneck = new HashMap<>();
   private final SimulatedGroup group;
 
@@ -62,6 +65,14 @@ final class SimulatedNetwork {
     jitterMicros = 0;
   }
 
+  void sendLiveFrame(int from, int to, ByteBuffer frame) {
+    if (connections == null) {
+      sendFrame(from, to, frame, 0);
+    } else {
+      connections.sendFrame(from, to, frame);
+    }
+  }
+
   void sendFrame(int from, int to, ByteBuffer frame, long transferMicros) {
     SplittableRandom random = group.random;
     if (isBlocked[from][to] || random.nextDouble() < lossRate) {
@@ -78,7 +89,7 @@ final class SimulatedNetwork {
   }
 
   /** Returns the time until the bottleneck, whose queue has no limit, has passed the bytes. */
-  private long queueBytes(int bottleneck, int byteCount) {
+  long queueBytes(int bottleneck, int byteCount) {
     if (bottleneck < 0) {
       return 0;
     }

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Submits plans to a group on the reference network, and measures the simulated time until the
@@ -26,6 +27,7 @@ final class VerdictTimer {
   final SimulatedGroup group;
   final SimulatedConnections connections;
   long submitIntervalMicros = 1_000;
+  IntUnaryOperator payloadBytesByMember = _ -> 16;
 
   private final List<Plan> plans = new ArrayList<>();
   private final List<List<Attempt>> attemptsByMember = new ArrayList<>();
@@ -105,7 +107,11 @@ final class VerdictTimer {
 
   private void appendPlan(SimulatedMember member, Plan plan) {
     if (member.replicator.canAppend()) {
-      attemptsByMember.get(plan.memberIndex).add(new Attempt(plan, member.appendEntry(0, 16)));
+      attemptsByMember
+          .get(plan.memberIndex)
+          .add(
+              new Attempt(
+                  plan, member.appendEntry(0, payloadBytesByMember.applyAsInt(plan.memberIndex))));
     }
   }
 

@@ -31,16 +31,17 @@ final class ArchitectureTest {
     "sharding,    sharding model",
     "membership,  membership model",
     "engine,      engine model solver",
-    "replication, replication",
+    "link,        link",
+    "replication, replication link",
     "storage,     storage model",
     "replica,     replica model engine replication storage",
     "api,         api model membership",
     "analysis,    analysis model solver api",
     "client,      client model api",
     "importer,    importer model api",
-    "server,      server model membership sharding solver engine replication storage replica api analysis importer",
+    "server,      server link model membership sharding solver engine replication storage replica api analysis importer",
     "checker,     checker model solver api analysis workload",
-    "simulator,   simulator checker api model membership solver engine replication storage replica analysis",
+    "simulator,   simulator link checker api model membership solver engine replication storage replica analysis",
     "bench,       bench checker storage model solver engine api analysis client workload",
     "workload,    workload model sharding api",
     "warmup,      warmup workload server model membership sharding api storage replica",
@@ -164,7 +165,7 @@ final class ArchitectureTest {
   private static ClassesShould selectDeterministicCore() {
     return noClasses()
         .that()
-        .resideInAnyPackage(getPackages("model solver membership engine replication replica"))
+        .resideInAnyPackage(getPackages("model solver membership engine link replication replica"))
         .should();
   }
 

@@ -16,6 +16,7 @@ final class SimulatedGeneration {
   private final SmallAirspace airspace;
   private final Topology topology;
   private final DurabilityChecker durability;
+  private final SimulatedLinks links;
   private final List<SimulatedNode> nodes = new ArrayList<>();
 
   /** {@code machines} are in the order of the node indexes. */
@@ -27,6 +28,7 @@ final class SimulatedGeneration {
     this.cluster = cluster;
     this.identity = identity;
     this.airspace = airspace;
+    links = new SimulatedLinks(cluster.getLoop(), cluster.getNetwork());
     topology =
         createTopology(
             machines.stream().map(SimulatedMachine::getRegion).distinct().toList(),
@@ -81,6 +83,11 @@ final class SimulatedGeneration {
   }
 
   void sendMessage(int sender, int receiver, MessageCategory category, ByteBuffer message) {
+    if (cluster.getConfig().hasPacketLinks()
+        && topology.getShard(sender) == topology.getShard(receiver)
+        && links.offerMessage(nodes.get(sender), nodes.get(receiver), category, message)) {
+      return;
+    }
     cluster
         .getNetwork()
         .sendMessage(

@@ -34,6 +34,14 @@ public record SimulationConfig(
         bug);
   }
 
+  /**
+   * Returns whether faults act on the packets of {@link SimulatedLinks}. In most seeds they act on
+   * whole messages, which is harder on the protocols.
+   */
+  boolean hasPacketLinks() {
+    return faultMicros > 0 && seed % 8 == 5;
+  }
+
   /** Returns the same shape with an independent random stream. */
   SimulationConfig splitSeed() {
     return new SimulationConfig(

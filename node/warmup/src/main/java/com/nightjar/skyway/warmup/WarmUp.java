@@ -1,6 +1,7 @@
 package com.nightjar.skyway.warmup;
 
 import com.nightjar.skyway.server.runtime.NodeSettings;
+import com.nightjar.skyway.server.transport.DatagramWarmUp;
 import com.nightjar.skyway.workload.Profile;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.io.IOException;
@@ -58,6 +59,7 @@ public final class WarmUp {
     }
     try {
       Deadline deadline = new Deadline(duration, isNodeRecovering);
+      Thread.ofPlatform().name("datagram-warm-up").daemon().start(DatagramWarmUp::exchangePackets);
       ClassInitialization.initializeNodeClasses();
       int shardCount =
           settings.cluster().getLayouts().listLayouts().getLast().topology().getShardCount();

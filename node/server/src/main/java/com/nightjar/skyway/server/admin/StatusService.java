@@ -76,6 +76,7 @@ public final class StatusService implements AutoCloseable {
         config.getNode(),
         status,
         replica.getConfiguration().getVersion(),
+        config.datagramBytesSource().get(),
         submissions.addToMap(status.counters()),
         plans.getVerdictLatency());
   }

@@ -4,6 +4,7 @@ import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.server.cluster.Lineage;
 import com.nightjar.skyway.server.security.ApiSecurity;
 import java.time.Duration;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * The settings of one node's APIs.
  *
  * @param originPosition the end of the history that the cluster took over from a predecessor
+ * @param datagramBytesSource returns the size of a full datagram to each peer, or 0 for TCP
  * @param security null in an insecure cluster
  * @param eventLoopCount the most threads that parse requests
  * @param idleTimeout how long a client may take to send a request or to accept a part of an answer
@@ -19,6 +21,7 @@ public record ApiConfig(
     LayoutService layouts,
     long originPosition,
     Supplier<Lineage> lineageSource,
+    Supplier<Map<String, Integer>> datagramBytesSource,
     String nodeName,
     String listenHost,
     @Nullable ApiSecurity security,
@@ -30,6 +33,7 @@ public record ApiConfig(
       LayoutService layouts,
       long originPosition,
       Supplier<Lineage> lineageSource,
+      Supplier<Map<String, Integer>> datagramBytesSource,
       String nodeName,
       String listenHost,
       @Nullable ApiSecurity security) {
@@ -37,6 +41,7 @@ public record ApiConfig(
         layouts,
         originPosition,
         lineageSource,
+        datagramBytesSource,
         nodeName,
         listenHost,
         security,

@@ -32,6 +32,7 @@ public record StatusAnswer(
     int waitingRequestCount,
     MemoryLevel diskLevel,
     boolean bbrAvailable,
+    Map<String, Integer> datagramBytesByPeer,
     ReplicationStatus replication,
     EngineStatistics engine,
     Map<String, Long> counters,
@@ -47,6 +48,7 @@ public record StatusAnswer(
       Topology.Node node,
       NodeStatus status,
       long configurationVersion,
+      Map<String, Integer> datagramBytesByPeer,
       Map<String, Long> counters,
       Latency verdictLatency) {
     long lagMicros = status.getLagMicros(ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
@@ -63,6 +65,7 @@ public record StatusAnswer(
         status.waitingRequestCount(),
         status.memory().ownDiskLevel(),
         CongestionControl.isBbrAvailable(),
+        datagramBytesByPeer,
         status.replication(),
         status.engine(),
         counters,

@@ -12,7 +12,6 @@ import com.nightjar.skyway.replica.message.RemotePredecessor;
 import com.nightjar.skyway.replica.message.SequencerMessage;
 import com.nightjar.skyway.replica.status.StatusRegistry;
 import com.nightjar.skyway.replication.ReplicationStatus;
-import com.nightjar.skyway.replication.ReplicationStatus.StreamStatus;
 import com.nightjar.skyway.server.cluster.ClusterOrigin;
 import com.nightjar.skyway.server.cluster.DiskHistory;
 import com.nightjar.skyway.server.transport.PeerListener;
@@ -80,7 +79,7 @@ final class GenerationRuntime {
         LoadedReplica.load(
             config, dataDirectory, configs.openRestartFile(layout), transport, failure);
     replica.sequencer().publishRecoveredPosition();
-    transport.setLatePeerPredicate(this::isPeerLate);
+
     ClusterOrigin origin = configs.getOrigin(layout);
     for (Map.Entry<Integer, DiskPlanStore> entry : replica.storesByPartition().entrySet()) {
       origin.checkStore(entry.getKey(), entry.getValue());
@@ -114,13 +113,6 @@ final class GenerationRuntime {
                     Duration.ofSeconds(120))));
     stallDetectors.add(protocolLoop.getThread().createStallDetector());
     stallDetectors.addAll(workers.createStallDetectors());
-  }
-
-  private boolean isPeerLate(int node) {
-    List<StreamStatus> streams = getRegistry().getReport().replication().streams();
-    return config.topology().getShard(node) == config.getShard()
-        && !streams.isEmpty()
-        && !streams.get(config.topology().getRegion(node)).isOwnerTimely();
   }
 
   Layout getLayout() {

@@ -11,6 +11,7 @@ import com.nightjar.skyway.server.cluster.SecurityFiles;
 import com.nightjar.skyway.server.configuration.ApiConfig;
 import com.nightjar.skyway.server.security.ApiSecurity;
 import com.nightjar.skyway.server.transport.PeerAddress;
+import com.nightjar.skyway.server.transport.PeerListener;
 import com.nightjar.skyway.server.transport.PeerTls;
 import com.nightjar.skyway.server.transport.TransportConfig;
 import com.nightjar.skyway.storage.NodeIdentity;
@@ -141,11 +142,12 @@ final class NodeConfigs {
         settings.logger());
   }
 
-  ApiConfig createApiConfig(LayoutSteps layouts) throws IOException {
+  ApiConfig createApiConfig(LayoutSteps layouts, PeerListener listener) throws IOException {
     return new ApiConfig(
         layouts,
         cluster.getOrigin().position(),
         layouts::getLineage,
+        listener::getDatagramBytesByPeer,
         settings.nodeName(),
         getListenHost(getNode(layouts.getServingLayout())),
         loadApiSecurity());

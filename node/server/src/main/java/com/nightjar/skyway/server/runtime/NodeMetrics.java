@@ -17,6 +17,7 @@ import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -93,6 +94,9 @@ final class NodeMetrics {
 
   void registerTransport(PeerListener listener) {
     addGauge("peer.bbr.available", _ -> CongestionControl.isBbrAvailable() ? 1 : 0);
+    addGauge(
+        "peer.tcp.links",
+        _ -> Collections.frequency(listener.getDatagramBytesByPeer().values(), 0));
     for (TransportCounter counter : TransportCounter.values()) {
       addCounter(
           "peer." + counter.name().toLowerCase(Locale.ROOT), _ -> listener.getCount(counter));

@@ -81,7 +81,7 @@ public final class NodeRuntime {
         layoutManager.waitForOffers();
       }
     }
-    ApiConfig apiConfig = configs.createApiConfig(new LayoutSteps(layoutManager));
+    ApiConfig apiConfig = configs.createApiConfig(new LayoutSteps(layoutManager), listener);
     api.startServer(
         () -> ApiServer.start(apiConfig, generations.getService(), monitor.getRegistry(), logger));
     if (!joinsRunningGroup) {

@@ -11,6 +11,8 @@ final class BbrSchedule {
   /** BBR almost stops for 200 ms when its state is 10 s old, to measure the round trip. */
   static final long RESTART_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(8);
 
+  private static final long LOSS_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(30);
+
   private boolean usesBbr;
   private long retransmissionCount;
   private long lossNanos;
@@ -27,7 +29,7 @@ final class BbrSchedule {
       return List.of();
     }
     startNanos = nowNanos;
-    usesBbr = nowNanos - lossNanos < LossDetector.MEMORY_NANOS;
+    usesBbr = nowNanos - lossNanos < LOSS_MEMORY_NANOS;
     // A start of BBR also resets the slow-start threshold, which Reno inherits.
     return usesBbr
         ? List.of(CongestionControl.RENO, CongestionControl.BBR)

@@ -1,6 +1,5 @@
 package com.nightjar.skyway.server.transport;
 
-import com.nightjar.skyway.replica.MessageCategory;
 import com.nightjar.skyway.server.transport.Frames.Frame;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -19,11 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class ConnectionHandler extends ByteToMessageDecoder {
   static final long HANDSHAKE_TIMEOUT_MILLIS = 5_000;
 
-  private record VerifiedPeer(int nodeIndex, DuplicateFilter duplicateFilter) {}
-
   private final TrafficEndpoint endpoint;
   private final @Nullable Handshake request;
-  private @Nullable VerifiedPeer peer;
+  private @Nullable PeerConnection peer;
   private boolean hasFailed;
 
   /** {@code request} is the handshake to send first, or null for an accepted connection. */
@@ -85,37 +82,31 @@ final class ConnectionHandler extends ByteToMessageDecoder {
     if (tlsHandler != null) {
       PeerTls.verifyPeerName(tlsHandler, config.peers().get(received.sourceNode()).name());
     }
+    Handshake sent = request == null ? Handshake.create(config, received.sourceNode()) : request;
     if (request == null) {
-      sendHandshake(channel, Handshake.create(config, received.sourceNode(), received.pathIndex()));
+      sendHandshake(channel, sent);
     } else if (received.sourceNode() != request.targetNode()) {
       throw new ProtocolException(
           "node " + received.sourceNode() + " answered, expected " + request.targetNode());
     }
     endpoint.getContext().reportConnection(received.sourceNode());
-    PeerLink link = endpoint.getLink(received.sourceNode());
-    peer = new VerifiedPeer(received.sourceNode(), link.getDuplicateFilter(received.startNonce()));
-    PeerPath path = link.getPath(received.pathIndex());
+
     ChannelGroup peerChannels = endpoint.getContext().getPeerChannels(received.sourceNode());
     context.pipeline().addBefore(context.name(), null, new SilenceDetector(peerChannels));
     CongestionControl.addHandler(channel, endpoint.getTrafficClass());
-    path.attachChannel(channel, request != null, received.startNonce());
+    peer = new PeerConnection(endpoint, channel, request != null, sent.connectionId(), received);
+    endpoint.getLink(received.sourceNode()).attachConnection(peer);
   }
 
-  private void deliverFrame(VerifiedPeer sender, Frame frame) {
+  private void deliverFrame(PeerConnection sender, Frame frame) {
     endpoint
         .getContext()
         .getCounter(TransportCounter.RECEIVED_BYTES)
         .add(Frames.HEADER_BYTES + frame.payload().remaining());
-    if (frame.sequence() != Frames.KEEPALIVE_SEQUENCE
-        && sender.duplicateFilter().markFirstCopy(frame.sequence())) {
-      endpoint.getHandler().handleMessage(sender.nodeIndex(), frame.category(), frame.payload());
-    }
+    sender.receiveFrame(frame);
   }
 
   private static void sendHandshake(Channel channel, Handshake handshake) {
-    var _ =
-        channel.writeAndFlush(
-            Frames.encodeFrame(
-                MessageCategory.LIVE, DuplicateFilter.UNSEQUENCED, handshake.encode()));
+    var _ = channel.writeAndFlush(Frames.encodeFrame(Frames.CONTROL_TYPE, handshake.encode()));
   }
 }

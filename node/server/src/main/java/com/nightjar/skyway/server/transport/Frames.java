@@ -11,50 +11,51 @@ import java.util.zip.CRC32C;
  * The frame format, big-endian. The connection's {@link Preamble} carries its version.
  *
  * <pre>
- * int32 payload length | int32 its complement | int32 CRC32C of the rest | int8 category
- * | int64 sequence | payload
+ * int32 payload length | int32 its complement | int32 CRC32C of the rest | int8 type | payload
  * </pre>
  *
- * <p>A damaged length is refused at once, because the wait for its bytes would block the link.
+ * <p>The type of a message is the ordinal of its {@link MessageCategory}. A damaged length is
+ * refused at once, because the wait for its bytes would block the link.
  */
 final class Frames {
-  static final int HEADER_BYTES = 21;
+  static final int HEADER_BYTES = 13;
   static final int MAX_PAYLOAD_BYTES = MessageCategory.MAX_MESSAGE_BYTES;
 
-  /** The sequence number of a frame that only shows that the connection works. */
-  static final long KEEPALIVE_SEQUENCE = -1;
+  /** The type of a handshake, and of a frame that only shows that the connection works. */
+  static final int CONTROL_TYPE = 254;
+
+  /** The type of a frame with a packet of the connection's {@link DatagramSession}. */
+  static final int PACKET_TYPE = 255;
 
   private static final int COMPLEMENT_OFFSET = 4;
   private static final int CHECKSUM_OFFSET = 8;
-  private static final int CATEGORY_OFFSET = 12;
-  private static final int SEQUENCE_OFFSET = 13;
-  private static final MessageCategory[] CATEGORIES = MessageCategory.values();
+  private static final int TYPE_OFFSET = 12;
 
   private Frames() {}
 
   /** A decoded frame, whose payload is a view of the input. */
-  record Frame(MessageCategory category, long sequence, ByteBuffer payload) {}
+  record Frame(int type, ByteBuffer payload) {}
 
   /** Copies the remaining bytes of {@code payload} into a frame, leaving its position unchanged. */
-  static ByteBuf encodeFrame(MessageCategory category, long sequence, ByteBuffer payload) {
+  static ByteBuf encodeFrame(int type, ByteBuffer payload) {
     int length = payload.remaining();
     if (length > MAX_PAYLOAD_BYTES) {
       throw new IllegalArgumentException(
           "a payload of " + length + " bytes exceeds the limit of " + MAX_PAYLOAD_BYTES);
     }
     ByteBuf frame = ByteBufAllocator.DEFAULT.directBuffer(HEADER_BYTES + length);
-    frame
-        .writeInt(length)
-        .writeInt(~length)
-        .writeInt(0)
-        .writeByte(category.ordinal())
-        .writeLong(sequence);
+    frame.writeInt(length).writeInt(~length).writeInt(0).writeByte(type);
     frame.writeBytes(payload.duplicate());
     return frame.setInt(CHECKSUM_OFFSET, computeChecksum(frame, 0, length));
   }
 
+  /** Returns a view of the payload of an encoded frame. */
+  static ByteBuffer getPayload(ByteBuf frame) {
+    return frame.nioBuffer(HEADER_BYTES, frame.writerIndex() - HEADER_BYTES);
+  }
+
   static ByteBuf encodeKeepalive() {
-    return encodeFrame(MessageCategory.LIVE, KEEPALIVE_SEQUENCE, ByteBuffer.allocate(0));
+    return encodeFrame(CONTROL_TYPE, ByteBuffer.allocate(0));
   }
 
   /** Returns whether {@code input} starts with a whole frame, and refuses an oversized one. */
@@ -80,22 +81,16 @@ final class Frames {
     if (input.getInt(start + CHECKSUM_OFFSET) != computeChecksum(input, start, length)) {
       throw new CorruptedFrameException("wrong checksum in a frame of " + length + " bytes");
     }
-    int categoryCode = input.getUnsignedByte(start + CATEGORY_OFFSET);
-    if (categoryCode >= CATEGORIES.length) {
-      throw new CorruptedFrameException("unknown category " + categoryCode);
-    }
+
     input.skipBytes(HEADER_BYTES + length);
     return new Frame(
-        CATEGORIES[categoryCode],
-        input.getLong(start + SEQUENCE_OFFSET),
-        input.nioBuffer(start + HEADER_BYTES, length));
+        input.getUnsignedByte(start + TYPE_OFFSET), input.nioBuffer(start + HEADER_BYTES, length));
   }
 
   private static int computeChecksum(ByteBuf buffer, int frameStart, int payloadLength) {
     CRC32C checksum = new CRC32C();
     checksum.update(
-        buffer.nioBuffer(
-            frameStart + CATEGORY_OFFSET, HEADER_BYTES - CATEGORY_OFFSET + payloadLength));
+        buffer.nioBuffer(frameStart + TYPE_OFFSET, HEADER_BYTES - TYPE_OFFSET + payloadLength));
     return (int) checksum.getValue();
   }
 }

@@ -2,29 +2,32 @@ package com.nightjar.skyway.server.transport;
 
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
+import java.security.SecureRandom;
 import java.util.UUID;
 
 /**
  * The payload of the first frame in each direction. The connecting node sends first.
  *
- * @param pathIndex which of the link's parallel connections this is
+ * @param connectionId the random id that datagrams to the sender must carry
  */
 record Handshake(
     UUID clusterId,
     long configurationHash,
     int sourceNode,
     int targetNode,
-    int pathIndex,
+    long connectionId,
     long startNonce) {
-  static final int BYTES = 44;
+  static final int BYTES = 48;
 
-  static Handshake create(TransportConfig config, int targetNode, int pathIndex) {
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  static Handshake create(TransportConfig config, int targetNode) {
     return new Handshake(
         config.clusterId(),
         config.configurationHash(),
         config.nodeIndex(),
         targetNode,
-        pathIndex,
+        RANDOM.nextLong(),
         config.startNonce());
   }
 
@@ -38,7 +41,7 @@ record Handshake(
         input.getLong(),
         input.getInt(),
         input.getInt(),
-        input.getInt(),
+        input.getLong(),
         input.getLong());
   }
 
@@ -49,7 +52,7 @@ record Handshake(
         .putLong(configurationHash)
         .putInt(sourceNode)
         .putInt(targetNode)
-        .putInt(pathIndex)
+        .putLong(connectionId)
         .putLong(startNonce)
         .flip();
   }
@@ -70,9 +73,6 @@ record Handshake(
     }
     if (sourceNode < 0 || sourceNode >= config.peers().size() || sourceNode == targetNode) {
       throw new ProtocolException("the peer claims the invalid node index " + sourceNode);
-    }
-    if (pathIndex < 0 || pathIndex >= PeerLink.PATH_COUNT) {
-      throw new ProtocolException("the peer claims the invalid path index " + pathIndex);
     }
   }
 }

@@ -135,7 +135,9 @@ final class LayoutQuery {
 
   private void prepareChannel(Channel channel, ChannelHandler... handlers) {
     if (tls != null) {
-      channel.pipeline().addLast(tls.createHandler(false, Thread::startVirtualThread));
+      channel
+          .pipeline()
+          .addLast(tls.createHandler(TrafficClass.BULK, false, Thread::startVirtualThread));
     }
     channel
         .pipeline()
@@ -201,7 +203,9 @@ final class LayoutQuery {
                   .encode());
       context.pipeline().addFirst(createDecoder());
       if (tls != null) {
-        context.pipeline().addFirst(tls.createHandler(true, Thread::startVirtualThread));
+        context
+            .pipeline()
+            .addFirst(tls.createHandler(TrafficClass.BULK, true, Thread::startVirtualThread));
       }
     }
 

@@ -14,7 +14,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Opens the outbound socket of one path. Attempts overlap, because the kernel would repeat a lost
+ * Opens the outbound socket of one link. Attempts overlap, because the kernel would repeat a lost
  * SYN only after a second. The first that succeeds is kept.
  */
 final class PeerConnector {
@@ -22,16 +22,16 @@ final class PeerConnector {
   private static final int CONNECT_TIMEOUT_MILLIS = 900;
 
   private final TrafficEndpoint endpoint;
-  private final Handshake request;
+  private final int peerNode;
   private final Runnable failureListener;
   private long nextAttemptNanos = System.nanoTime();
   private boolean isResolving;
   private @Nullable Channel openChannel;
 
   /** {@code failureListener} runs when an attempt fails or its socket closes. */
-  PeerConnector(TrafficEndpoint endpoint, Handshake request, Runnable failureListener) {
+  PeerConnector(TrafficEndpoint endpoint, int peerNode, Runnable failureListener) {
     this.endpoint = endpoint;
-    this.request = request;
+    this.peerNode = peerNode;
     this.failureListener = failureListener;
   }
 
@@ -44,7 +44,7 @@ final class PeerConnector {
     nextAttemptNanos = nowNanos + ATTEMPT_INTERVAL_NANOS;
     isResolving = true;
     TransportContext context = endpoint.getContext();
-    PeerAddress peer = context.getConfig().peers().get(request.targetNode());
+    PeerAddress peer = context.getConfig().peers().get(peerNode);
     var _ =
         CompletableFuture.supplyAsync(
                 () -> new InetSocketAddress(peer.host(), peer.port()),
@@ -90,21 +90,22 @@ final class PeerConnector {
     } else {
       Throwable error = attempt.cause();
       if (error instanceof ConnectException && !(error instanceof ConnectTimeoutException)) {
-        endpoint.getContext().reportRefusal(request.targetNode());
+        endpoint.getContext().reportRefusal(peerNode);
       }
       reportFailure(String.valueOf(error.getMessage()));
     }
   }
 
   private void reportFailure(String reason) {
-    endpoint.getContext().reportFailedAttempt(request.targetNode(), reason);
+    endpoint.getContext().reportFailedAttempt(peerNode, reason);
     failureListener.run();
   }
 
   /** A proxy or a stopping peer may close the socket as soon as it has accepted it. */
   private void initializeOpenChannel(Channel channel) {
     if (channel.isOpen()) {
-      endpoint.initializeChannel(channel, request);
+      endpoint.initializeChannel(
+          channel, Handshake.create(endpoint.getContext().getConfig(), peerNode));
     }
   }
 }

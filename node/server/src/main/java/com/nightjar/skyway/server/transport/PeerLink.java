@@ -1,58 +1,53 @@
 package com.nightjar.skyway.server.transport;
 
+import com.nightjar.skyway.replica.MessageCategory;
 import io.netty.buffer.ByteBuf;
-import java.util.LinkedHashMap;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The traffic of one class with one peer.
+ * The traffic of one class with one peer, over a connection that either side opens on demand.
  *
- * <p>A lost packet stalls a TCP connection for at least a round trip. While a live link sees
- * losses, it therefore sends each frame over {@link #PATH_COUNT} connections, and the receiver
- * delivers the first copy, unless {@link RedundancyBackoff} finds a link congested. See
- * journal/peer-transport.md.
+ * <p>If both sides connect at once, both connections stay open and both sides send on the one that
+ * the lower node opened, so that acknowledgements share packets with data.
  */
 final class PeerLink {
-  static final int PATH_COUNT = 3;
-
-  /** Handshakes of earlier starts may be read late, and must not displace the current filter. */
-  private static final int MAX_FILTER_COUNT = 8;
-
   private final TrafficEndpoint endpoint;
-  private final int peerNode;
-  private final CommonLossDetector commonLoss;
-  private final RedundancyBackoff redundancyBackoff;
+  private final PeerConnector connector;
+  private final boolean prefersOutbound;
   private final long sendDelayMicros;
-  private final PeerPath[] paths = new PeerPath[PATH_COUNT];
-  private final LossDetector lossDetector = new LossDetector();
-  private final LinkedHashMap<Long, DuplicateFilter> filtersByStartNonce = new LinkedHashMap<>();
+  private final Queue<ByteBuf> waitingFrames = new ArrayDeque<>();
+  private long waitingBytes;
   private long delayedBytes;
-  private boolean isLossy;
+  private @Nullable PeerConnection preferred;
+  private @Nullable PeerConnection alternative;
 
-  PeerLink(
-      TrafficEndpoint endpoint,
-      int peerNode,
-      CommonLossDetector commonLoss,
-      RedundancyBackoff redundancyBackoff) {
+  PeerLink(TrafficEndpoint endpoint, int peerNode) {
+    TransportConfig config = endpoint.getContext().getConfig();
     this.endpoint = endpoint;
-    this.peerNode = peerNode;
-    this.commonLoss = commonLoss;
-    this.redundancyBackoff = redundancyBackoff;
-    this.sendDelayMicros =
-        endpoint.getContext().getConfig().peers().get(peerNode).sendDelayMicros();
-    for (int pathIndex = 0; pathIndex < PATH_COUNT; pathIndex++) {
-      paths[pathIndex] = new PeerPath(endpoint, peerNode, pathIndex);
+    this.connector = new PeerConnector(endpoint, peerNode, this::writeWaitingFrames);
+    this.prefersOutbound = config.nodeIndex() < peerNode;
+    this.sendDelayMicros = config.peers().get(peerNode).sendDelayMicros();
+  }
+
+  /** Copies and sends {@code payload}. */
+  void sendMessage(MessageCategory category, ByteBuffer payload) {
+    PeerConnection connection = selectConnection();
+    if (sendDelayMicros > 0
+        || connection == null
+        || hasTwoProcesses()
+        || !connection.offerMessage(category, payload)) {
+      sendFrame(category, Frames.encodeFrame(category.ordinal(), payload));
     }
   }
 
-  PeerPath getPath(int pathIndex) {
-    return paths[pathIndex];
-  }
-
-  /** Sends and releases {@code frame}. If {@code mayWait}, it waits for a pending connection. */
-  void sendFrame(ByteBuf frame, boolean mayWait) {
+  /** Sends the message in {@code frame}, and releases it. */
+  void sendFrame(MessageCategory category, ByteBuf frame) {
     if (sendDelayMicros == 0) {
-      transmitFrame(frame, mayWait);
+      transmitFrame(category, frame);
     } else if (delayedBytes > endpoint.getTrafficClass().getMaxQueuedBytes()) {
       endpoint.dropFrame(frame);
     } else {
@@ -60,62 +55,77 @@ final class PeerLink {
       Runnable transmission =
           () -> {
             delayedBytes -= frame.readableBytes();
-            transmitFrame(frame, mayWait);
+            transmitFrame(category, frame);
           };
       var _ =
           endpoint.getEventLoop().schedule(transmission, sendDelayMicros, TimeUnit.MICROSECONDS);
     }
   }
 
-  /** Returns the filter that all connections to one start of the peer share. */
-  DuplicateFilter getDuplicateFilter(long startNonce) {
-    DuplicateFilter filter =
-        filtersByStartNonce.computeIfAbsent(startNonce, _ -> new DuplicateFilter());
-    if (filtersByStartNonce.size() > MAX_FILTER_COUNT) {
-      filtersByStartNonce.pollFirstEntry();
+  /** Adopts a connection after its handshake, closing the one that it supersedes. */
+  void attachConnection(PeerConnection connection) {
+    boolean isPreferred = connection.isOutbound() == prefersOutbound;
+    PeerConnection superseded = isPreferred ? preferred : alternative;
+    if (superseded != null) {
+      superseded.closeConnection();
     }
-    return filter;
+    if (isPreferred) {
+      preferred = connection;
+    } else {
+      alternative = connection;
+    }
+    writeWaitingFrames();
   }
 
-  private void transmitFrame(ByteBuf frame, boolean mayWait) {
-    if (endpoint.getTrafficClass() == TrafficClass.LIVE && isLosingPackets()) {
-      for (int pathIndex = 1; pathIndex < PATH_COUNT; pathIndex++) {
-        paths[pathIndex].sendFrame(frame.retainedDuplicate(), false);
-      }
-      endpoint.getContext().getCounter(TransportCounter.REDUNDANT_MESSAGES).add(PATH_COUNT - 1);
+  private void transmitFrame(MessageCategory category, ByteBuf frame) {
+    PeerConnection connection = selectConnection();
+    if (connection == null) {
+      awaitConnection(category, frame);
+      return;
     }
-    paths[0].sendFrame(frame, mayWait);
+    // Two processes under the peer's name learn of each other only from replication frames.
+    if (category == MessageCategory.LIVE && alternative != null && hasTwoProcesses()) {
+      alternative.writeFrame(frame.retainedDuplicate());
+    }
+    if (connection.offerMessage(category, Frames.getPayload(frame))) {
+      frame.release();
+    } else {
+      connection.writeFrame(frame);
+    }
   }
 
-  private boolean isLosingPackets() {
-    long nowNanos = System.nanoTime();
-    if (lossDetector.isSampleDue(nowNanos)) {
-      samplePaths(nowNanos);
+  private void awaitConnection(MessageCategory category, ByteBuf frame) {
+    // The next live replication frame supersedes this one, so it does not wait.
+    if (category != MessageCategory.LIVE
+        && waitingBytes < endpoint.getTrafficClass().getMaxQueuedBytes() / 4) {
+      waitingBytes += frame.readableBytes();
+      waitingFrames.add(frame);
+    } else {
+      endpoint.dropFrame(frame);
     }
-    return isLossy;
+    connector.requestConnection();
   }
 
-  private void samplePaths(long nowNanos) {
-    paths[0].sampleConnection();
-    boolean isLossCostly = paths[0].isLossCostly();
-    if (lossDetector.addSample(nowNanos, paths[0].getRepairedSegmentCount()) && isLossCostly) {
-      commonLoss.recordLoss(peerNode, nowNanos);
-      redundancyBackoff.recordLoss(peerNode);
+  private boolean hasTwoProcesses() {
+    return preferred != null
+        && alternative != null
+        && preferred.getPeerStartNonce() != alternative.getPeerStartNonce()
+        && preferred.isActive()
+        && alternative.isActive();
+  }
+
+  /** Writes the waiting frames, or drops them if there is no connection. */
+  private void writeWaitingFrames() {
+    PeerConnection connection = selectConnection();
+    waitingFrames.forEach(connection == null ? endpoint::dropFrame : connection::writeFrame);
+    waitingFrames.clear();
+    waitingBytes = 0;
+  }
+
+  private @Nullable PeerConnection selectConnection() {
+    if (preferred != null && preferred.isActive()) {
+      return preferred;
     }
-    redundancyBackoff.addSample(
-        peerNode, isLossy && endpoint.getContext().isPeerLate(peerNode), nowNanos);
-    isLossy =
-        isLossCostly
-            && !redundancyBackoff.isSuspended(nowNanos)
-            && (lossDetector.isLossy(nowNanos) || commonLoss.isLossy(nowNanos));
-    paths[0].setPaced(isLossy);
-    for (int pathIndex = 1; isLossCostly && pathIndex < PATH_COUNT; pathIndex++) {
-      // Opening a connection takes three round trips, and an unused one sends nothing.
-      paths[pathIndex].openConnection();
-      paths[pathIndex].setPaced(isLossy);
-      if (isLossy) {
-        paths[pathIndex].sampleConnection();
-      }
-    }
+    return alternative != null && alternative.isActive() ? alternative : null;
   }
 }

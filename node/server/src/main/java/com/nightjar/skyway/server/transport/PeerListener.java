@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -47,6 +48,7 @@ public final class PeerListener implements AutoCloseable {
   private final @Nullable PeerTls tls;
   private final TransportMonitor monitor;
   private final LayoutQuery layoutQuery;
+  private final SessionRegistry sessionRegistry = new SessionRegistry();
   private volatile Function<LayoutDocument, byte[]> layoutSource = _ -> new byte[0];
   private volatile Consumer<byte[]> offerReceiver = _ -> {};
   private volatile RequestHandler historySource =
@@ -128,6 +130,7 @@ public final class PeerListener implements AutoCloseable {
           "cannot listen for peers on %s:%d: %s".formatted(host, port, binding.cause()),
           binding.cause());
     }
+    sessionRegistry.setLocalAddress((InetSocketAddress) binding.channel().localAddress());
     monitor
         .getLogger()
         .atInfo()
@@ -149,6 +152,14 @@ public final class PeerListener implements AutoCloseable {
   /** Returns the total of {@code counter} over all transports and traffic classes. */
   public long getCount(TransportCounter counter) {
     return monitor.getCounter(counter).sum();
+  }
+
+  /**
+   * Returns the size of a full datagram to each connected node of the shard group, or 0 if its
+   * replication frames use TCP. A node is omitted for the first seconds without a valid path.
+   */
+  public SortedMap<String, Integer> getDatagramBytesByPeer() {
+    return sessionRegistry.getDatagramBytesByPeer();
   }
 
   /** Closes the port. The connections that a transport has taken stay open. */
@@ -191,6 +202,10 @@ public final class PeerListener implements AutoCloseable {
 
   boolean isSecure() {
     return tls != null;
+  }
+
+  SessionRegistry getSessionRegistry() {
+    return sessionRegistry;
   }
 
   TransportMonitor getMonitor() {

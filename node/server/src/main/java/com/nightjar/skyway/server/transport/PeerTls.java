@@ -8,6 +8,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Executor;
 import javax.naming.ldap.Rdn;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -17,13 +18,24 @@ import javax.security.auth.x500.X500Principal;
 public final class PeerTls {
   private static final String PROTOCOL = "TLSv1.3";
 
-  private final ReloadableSslContext clientContext;
-  private final ReloadableSslContext serverContext;
+  private record Contexts(ReloadableSslContext client, ReloadableSslContext server) {}
+
+  private final Contexts nativeContexts;
+
+  /** Only the JDK's provider exports the keying material for a {@link DatagramSession}. */
+  private final Contexts liveContexts;
 
   /** Loads PEM files. */
   public PeerTls(Path caCertificate, Path nodeCertificate, Path nodeKey) throws IOException {
+    nativeContexts = loadContexts(SslProvider.OPENSSL, caCertificate, nodeCertificate, nodeKey);
+    liveContexts = loadContexts(SslProvider.JDK, caCertificate, nodeCertificate, nodeKey);
+  }
+
+  private static Contexts loadContexts(
+      SslProvider provider, Path caCertificate, Path nodeCertificate, Path nodeKey)
+      throws IOException {
     // Peers are identified by node name, which verifyPeerName checks, and not by host name.
-    clientContext =
+    return new Contexts(
         new ReloadableSslContext(
             caCertificate,
             nodeCertificate,
@@ -33,10 +45,9 @@ public final class PeerTls {
                     .keyManager(nodeCertificate.toFile(), nodeKey.toFile())
                     .trustManager(caCertificate.toFile())
                     .endpointIdentificationAlgorithm(null)
-                    .sslProvider(SslProvider.OPENSSL)
+                    .sslProvider(provider)
                     .protocols(PROTOCOL)
-                    .build());
-    serverContext =
+                    .build()),
         new ReloadableSslContext(
             caCertificate,
             nodeCertificate,
@@ -45,19 +56,21 @@ public final class PeerTls {
                 SslContextBuilder.forServer(nodeCertificate.toFile(), nodeKey.toFile())
                     .trustManager(caCertificate.toFile())
                     .clientAuth(ClientAuth.REQUIRE)
-                    .sslProvider(SslProvider.OPENSSL)
+                    .sslProvider(provider)
                     .protocols(PROTOCOL)
-                    .build());
+                    .build()));
   }
 
   /** Makes new connections use the present content of the files. */
   public void reloadIfChanged() {
-    clientContext.reloadIfChanged();
-    serverContext.reloadIfChanged();
+    for (Contexts contexts : List.of(liveContexts, nativeContexts)) {
+      contexts.client().reloadIfChanged();
+      contexts.server().reloadIfChanged();
+    }
   }
 
   public ReloadableSslContext getServerContext() {
-    return serverContext;
+    return nativeContexts.server();
   }
 
   /** Returns the certificate subject that identifies {@code nodeName}. */
@@ -66,8 +79,10 @@ public final class PeerTls {
   }
 
   /** Creates a handler whose public-key operations run on {@code handshakeExecutor}. */
-  SslHandler createHandler(boolean isClient, Executor handshakeExecutor) {
-    return (isClient ? clientContext : serverContext)
+  SslHandler createHandler(
+      TrafficClass trafficClass, boolean isClient, Executor handshakeExecutor) {
+    Contexts contexts = trafficClass == TrafficClass.LIVE ? liveContexts : nativeContexts;
+    return (isClient ? contexts.client() : contexts.server())
         .newHandler(ByteBufAllocator.DEFAULT, handshakeExecutor);
   }
 

@@ -7,7 +7,6 @@ import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntConsumer;
-import java.util.function.IntPredicate;
 
 /**
  * A node's connections to other nodes. Each traffic class runs on an epoll event loop that the
@@ -45,11 +44,6 @@ public final class PeerTransport {
   /** Sets what receives, on any thread, each node at whose address no process listens. */
   public void setRefusalListener(IntConsumer listener) {
     context.setRefusalListener(listener);
-  }
-
-  /** Sets what tells the live thread whether replication finds a node's messages late. */
-  public void setLatePeerPredicate(IntPredicate predicate) {
-    context.setLatePeerPredicate(predicate);
   }
 
   public void stopAccepting() {

@@ -17,14 +17,6 @@ record Preamble(
 
   private static final int MAGIC = 0x534b5957; // "SKYW"
 
-  Preamble(long transportId, TrafficClass trafficClass, boolean isSecure) {
-    this(
-        VersionRange.ofSingle(ClusterVersion.OLDEST.getNumber()),
-        transportId,
-        trafficClass,
-        isSecure);
-  }
-
   ByteBuf encode() {
     return Unpooled.buffer(BYTES)
         .writeInt(MAGIC)

@@ -54,16 +54,22 @@ final class SilenceDetector extends ChannelDuplexHandler {
     receivedBytes += ((ByteBuf) message).readableBytes();
     isInputExpected = false;
     silentCheckCount = 0;
+    recordActivity();
+    context.fireChannelRead(message);
+  }
+
+  /** Keeps the timeout of another connection to the peer from closing this one. */
+  void recordActivity() {
     checkCountSinceInput = 0;
     if (isSilent) {
       isSilent = false;
     }
-    context.fireChannelRead(message);
   }
 
   @Override
   public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
     hasSentSinceCheck = true;
+    receivedBytes = 0;
     isInputExpected = true;
     var _ = context.write(message, promise);
   }
@@ -80,7 +86,8 @@ final class SilenceDetector extends ChannelDuplexHandler {
       // A keepalive frame is only a header, and so needs no reply.
       var _ = context.writeAndFlush(Frames.encodeKeepalive(), context.voidPromise());
     }
-    receivedBytes = 0;
+    // Input that followed the last output is answered at the next check.
+    receivedBytes = hasSentSinceCheck ? receivedBytes : 0;
     hasSentSinceCheck = false;
   }
 

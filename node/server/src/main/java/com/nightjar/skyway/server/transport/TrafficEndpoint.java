@@ -13,7 +13,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,11 +31,10 @@ final class TrafficEndpoint {
   private final EventLoop eventLoop;
   private final MessageHandler handler;
   private final @Nullable PeerLink[] links;
-  private final CommonLossDetector commonLoss = new CommonLossDetector();
-  private final RedundancyBackoff redundancyBackoff;
+  private final DatagramEndpoint datagramEndpoint;
   private final List<Channel> unflushedChannels = new ArrayList<>();
   private final Runnable flushTask = this::flushChannels;
-  private final AtomicLongArray lastSequences;
+
   private final AtomicLong handoffBytes = new AtomicLong();
 
   TrafficEndpoint(
@@ -49,30 +47,23 @@ final class TrafficEndpoint {
     this.eventLoop = eventLoop;
     this.handler = handler;
     this.links = new PeerLink[context.getConfig().peers().size()];
-    this.redundancyBackoff = new RedundancyBackoff(links.length);
-    this.lastSequences = new AtomicLongArray(links.length);
+    this.datagramEndpoint = new DatagramEndpoint(context, eventLoop);
   }
 
   /** See {@link PeerTransport#sendMessage}. */
   void sendMessage(int targetNode, MessageCategory category, ByteBuffer payload) {
-    // Only live traffic has parallel connections, and so duplicates to filter.
-    long sequence =
-        trafficClass == TrafficClass.LIVE
-            ? lastSequences.incrementAndGet(targetNode)
-            : DuplicateFilter.UNSEQUENCED;
-    ByteBuf frame = Frames.encodeFrame(category, sequence, payload);
-    // The next live replication frame supersedes this one, so it does not wait for a connection.
-    boolean mayWait = category != MessageCategory.LIVE;
     if (eventLoop.inEventLoop()) {
-      getLink(targetNode).sendFrame(frame, mayWait);
-    } else if (handoffBytes.get() > trafficClass.getMaxQueuedBytes()
-        || eventLoop.isShuttingDown()) {
+      getLink(targetNode).sendMessage(category, payload);
+      return;
+    }
+    ByteBuf frame = Frames.encodeFrame(category.ordinal(), payload);
+    if (handoffBytes.get() > trafficClass.getMaxQueuedBytes() || eventLoop.isShuttingDown()) {
       dropFrame(frame);
     } else {
       handoffBytes.addAndGet(frame.readableBytes());
       eventLoop.execute(() -> {
         handoffBytes.addAndGet(-frame.readableBytes());
-        getLink(targetNode).sendFrame(frame, mayWait);
+        getLink(targetNode).sendFrame(category, frame);
       });
     }
   }
@@ -89,6 +80,10 @@ final class TrafficEndpoint {
     return eventLoop;
   }
 
+  DatagramEndpoint getDatagramEndpoint() {
+    return datagramEndpoint;
+  }
+
   MessageHandler getHandler() {
     return handler;
   }
@@ -96,7 +91,7 @@ final class TrafficEndpoint {
   PeerLink getLink(int peerNode) {
     PeerLink link = links[peerNode];
     if (link == null) {
-      link = new PeerLink(this, peerNode, commonLoss, redundancyBackoff);
+      link = new PeerLink(this, peerNode);
       links[peerNode] = link;
     }
     return link;
@@ -111,14 +106,13 @@ final class TrafficEndpoint {
         new WriteBufferWaterMark(
             trafficClass.getMaxQueuedBytes() / 2, trafficClass.getMaxQueuedBytes()));
     if (request != null) {
-      var _ =
-          channel.writeAndFlush(
-              new Preamble(context.getConfig().transportId(), trafficClass, context.isSecure())
-                  .encode());
+      var _ = channel.writeAndFlush(context.createPreamble(trafficClass).encode());
     }
     PeerTls tls = context.getConfig().tls();
     if (tls != null) {
-      channel.pipeline().addLast(tls.createHandler(request != null, context.getBlockingExecutor()));
+      channel
+          .pipeline()
+          .addLast(tls.createHandler(trafficClass, request != null, context.getBlockingExecutor()));
     }
     channel.pipeline().addLast(new ConnectionHandler(this, request));
   }

@@ -9,7 +9,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntConsumer;
-import java.util.function.IntPredicate;
 
 /** The state that all traffic classes share. Thread-safe. */
 final class TransportContext {
@@ -20,7 +19,6 @@ final class TransportContext {
   private final PeerListener peerListener;
   private final Map<Integer, ChannelGroup> channelsByPeer = new ConcurrentHashMap<>();
   private volatile IntConsumer refusalListener = _ -> {};
-  private volatile IntPredicate latePeerPredicate = _ -> false;
 
   TransportContext(TransportConfig config, PeerListener listener) {
     this.config = config;
@@ -35,6 +33,10 @@ final class TransportContext {
 
   TransportConfig getConfig() {
     return config;
+  }
+
+  SessionRegistry getSessionRegistry() {
+    return peerListener.getSessionRegistry();
   }
 
   boolean isSecure() {
@@ -69,14 +71,6 @@ final class TransportContext {
 
   void setRefusalListener(IntConsumer listener) {
     refusalListener = listener;
-  }
-
-  void setLatePeerPredicate(IntPredicate predicate) {
-    latePeerPredicate = predicate;
-  }
-
-  boolean isPeerLate(int peerNode) {
-    return latePeerPredicate.test(peerNode);
   }
 
   void reportRefusal(int peerNode) {

@@ -6,8 +6,11 @@ public enum TransportCounter {
   RECEIVED_BYTES,
   /** Messages that were not sent because the send queue was full or the peer was unreachable. */
   DROPPED_MESSAGES,
-  /** Extra copies of messages, sent over links that lose packets. */
-  REDUNDANT_MESSAGES,
+  /** Packets of forward error correction, sent while links lose packets. */
+  REPAIR_PACKETS,
+  RETRANSMITTED_PACKETS,
+  /** Datagrams that were malformed, forged or replayed, or belong to no open connection. */
+  REJECTED_DATAGRAMS,
   OPENED_CONNECTIONS,
   /** Connections closed for a failed handshake or a corrupt frame. */
   REJECTED_CONNECTIONS

@@ -35,6 +35,7 @@ import java.time.DayOfWeek;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import org.slf4j.helpers.NOPLogger;
@@ -81,6 +82,7 @@ public final class TestServer implements AutoCloseable {
             new FixedLayout(topology, airspace),
             Positions.ORIGIN,
             () -> new Lineage(new UUID(0, 0), List.of()),
+            Map::of,
             node.name(),
             node.host(),
             security,

@@ -18,16 +18,15 @@ import org.junit.jupiter.api.Test;
 
 final class FramesTest {
   @Property(seed = "1")
-  void decodesWhatWasEncoded(
-      @ForAll MessageCategory category, @ForAll long sequence, @ForAll byte[] payload) {
-    assertThat(decodeFrame(encodeFrame(category, sequence, payload)))
-        .contains(new Frame(category, sequence, ByteBuffer.wrap(payload)));
+  void decodesWhatWasEncoded(@ForAll MessageCategory category, @ForAll byte[] payload) {
+    assertThat(decodeFrame(encodeFrame(category, payload)))
+        .contains(new Frame(category.ordinal(), ByteBuffer.wrap(payload)));
   }
 
   @Property(seed = "2")
   void neverDeliversFrameWithFlippedBit(
       @ForAll byte[] payload, @ForAll @IntRange(max = 1_000_000) int bitIndex) {
-    byte[] bytes = encodeFrame(MessageCategory.LIVE, 5, payload);
+    byte[] bytes = encodeFrame(MessageCategory.LIVE, payload);
     int byteIndex = bitIndex / 8 % bytes.length;
     bytes[byteIndex] = (byte) (bytes[byteIndex] ^ (1 << (bitIndex % 8)));
     assertThat(decodeFrame(bytes)).isEmpty();
@@ -46,14 +45,14 @@ final class FramesTest {
 
   @Property(seed = "4")
   void refusesDamagedLengthBeforeThePayloadArrives(@ForAll @IntRange(max = 31) int bitIndex) {
-    ByteBuf frame = Unpooled.wrappedBuffer(encodeFrame(MessageCategory.LIVE, 5, new byte[100]));
+    ByteBuf frame = Unpooled.wrappedBuffer(encodeFrame(MessageCategory.LIVE, new byte[100]));
     frame.setInt(0, frame.getInt(0) ^ (1 << bitIndex));
     assertThatThrownBy(() -> Frames.hasFrame(frame, Frames.MAX_PAYLOAD_BYTES))
         .isInstanceOf(CorruptedFrameException.class);
   }
 
-  private static byte[] encodeFrame(MessageCategory category, long sequence, byte[] payload) {
-    ByteBuf frame = Frames.encodeFrame(category, sequence, ByteBuffer.wrap(payload));
+  private static byte[] encodeFrame(MessageCategory category, byte[] payload) {
+    ByteBuf frame = Frames.encodeFrame(category.ordinal(), ByteBuffer.wrap(payload));
     byte[] bytes = ByteBufUtil.getBytes(frame);
     frame.release();
     return bytes;

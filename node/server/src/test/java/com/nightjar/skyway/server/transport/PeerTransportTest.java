@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.slf4j.helpers.NOPLogger.NOP_LOGGER;
 
+import com.nightjar.skyway.membership.VersionRange;
+import com.nightjar.skyway.model.ClusterVersion;
 import com.nightjar.skyway.replica.MessageCategory;
 import com.nightjar.skyway.server.cluster.CertificateAuthority;
 import com.nightjar.skyway.server.cluster.SecurityFiles;
@@ -49,6 +51,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 @Timeout(60)
 final class PeerTransportTest {
   private static final UUID CLUSTER_ID = new UUID(1, 2);
+  private static final VersionRange VERSIONS =
+      VersionRange.ofSingle(ClusterVersion.OLDEST.getNumber());
 
   @TempDir Path directory;
   private final List<PeerAddress> peers = new ArrayList<>();
@@ -120,7 +124,7 @@ final class PeerTransportTest {
   }
 
   @Test
-  void reconnectsToRestartedPeerAndAcceptsItsNewSequenceNumbers() throws Exception {
+  void reconnectsToRestartedPeer() throws Exception {
     TestNode survivor = startNode(0, null);
     TestNode stopped = startNode(1, null);
     stopped.sendText(MessageCategory.PROPOSAL, 0, "before");
@@ -257,7 +261,7 @@ final class PeerTransportTest {
   @Test
   void replacesConnectionThatAcceptsBytesAndReturnsNone() throws Exception {
     TestNode sender = startNode(0, null);
-    sendBytes(encodeConnection(9, 0, "last frame of this connection"));
+    sendBytes(encodeConnection(9, "last frame of this connection"));
     sender.takeMessage();
     TestNode receiver = startNode(1, null);
     do {
@@ -269,14 +273,15 @@ final class PeerTransportTest {
   @Test
   void closesIdleConnectionOfAnotherTrafficClassWhenOneTimesOut() throws Exception {
     TestNode sender = startNode(0, null);
-    byte[] bulkBytes = encodeConnection(9, 0, "bulk");
+    byte[] bulkBytes = encodeConnection(9, "bulk");
     ByteBuf preamble = Unpooled.wrappedBuffer(bulkBytes);
     preamble.setBytes(
         0,
-        new Preamble(Preamble.decode(preamble).transportId(), TrafficClass.BULK, false).encode());
+        new Preamble(VERSIONS, Preamble.decode(preamble).transportId(), TrafficClass.BULK, false)
+            .encode());
     sendBytes(bulkBytes);
     Socket bulk = sockets.getLast();
-    sendBytes(encodeConnection(9, 0, "live"));
+    sendBytes(encodeConnection(9, "live"));
     sender.takeMessage();
     sender.takeMessage();
 
@@ -307,23 +312,11 @@ final class PeerTransportTest {
             };
           }
         };
-    channel.writeInbound(Unpooled.wrappedBuffer(encodeConnection(9, 0)));
+    channel.writeInbound(Unpooled.wrappedBuffer(encodeConnection(9)));
 
     channel.close().sync();
 
     assertThatCode(deregistrationListeners.remove()::call).doesNotThrowAnyException();
-  }
-
-  /** The handshake of a dead process can be read after that of its successor. */
-  @Test
-  void filtersDuplicatesAcrossLateHandshakeOfEarlierStart() throws Exception {
-    TestNode receiver = startNode(0, null);
-    sendBytes(encodeConnection(2, 0, "first"));
-    assertThat(receiver.takeMessage().text()).isEqualTo("first");
-    sendBytes(encodeConnection(1, 2, "earlier start"));
-    assertThat(receiver.takeMessage().text()).isEqualTo("earlier start");
-    sendBytes(encodeConnection(2, 1, "first", "second"));
-    assertThat(receiver.takeMessage().text()).isEqualTo("second");
   }
 
   @Test
@@ -331,12 +324,12 @@ final class PeerTransportTest {
     TestNode receiver = startNode(0, null);
     SplittableRandom random = new SplittableRandom(1);
     for (int startNonce = 1; startNonce <= 300; startNonce++) {
-      byte[] bytes = encodeConnection(startNonce, 0, "intact", "intact");
+      byte[] bytes = encodeConnection(startNonce, "intact", "intact");
       bytes[random.nextInt(bytes.length)] = (byte) random.nextInt(256);
       sendBytes(
           Arrays.copyOf(bytes, random.nextBoolean() ? bytes.length : random.nextInt(bytes.length)));
     }
-    sendBytes(encodeConnection(0, 1, "last"));
+    sendBytes(encodeConnection(0, "last"));
 
     for (Message message = receiver.takeMessage();
         !message.text().equals("last");
@@ -346,19 +339,17 @@ final class PeerTransportTest {
     waitForCount(receiver, TransportCounter.REJECTED_CONNECTIONS);
   }
 
-  /** Returns all that node 1 sends on a live connection to node 0, with sequences from 1. */
-  private static byte[] encodeConnection(long startNonce, int pathIndex, String... texts) {
+  /** Returns all that node 1 sends on a live connection to node 0. */
+  private static byte[] encodeConnection(long startNonce, String... texts) {
     List<ByteBuf> parts = new ArrayList<>();
-    parts.add(new Preamble(0, TrafficClass.LIVE, false).encode());
+    parts.add(new Preamble(VERSIONS, 0, TrafficClass.LIVE, false).encode());
     parts.add(
         Frames.encodeFrame(
-            MessageCategory.LIVE,
-            DuplicateFilter.UNSEQUENCED,
-            new Handshake(CLUSTER_ID, 0, 1, 0, pathIndex, startNonce).encode()));
+            Frames.CONTROL_TYPE, new Handshake(CLUSTER_ID, 0, 1, 0, 7, startNonce).encode()));
     for (int index = 0; index < texts.length; index++) {
       parts.add(
           Frames.encodeFrame(
-              MessageCategory.PROPOSAL, index + 1, StandardCharsets.UTF_8.encode(texts[index])));
+              MessageCategory.PROPOSAL.ordinal(), StandardCharsets.UTF_8.encode(texts[index])));
     }
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     for (ByteBuf part : parts) {

@@ -59,6 +59,18 @@ final class SilenceDetectorTest {
     }
   }
 
+  @Test
+  void answersLastMessageThatFollowsOwnOutput() {
+    receiver.writeOutbound(Unpooled.wrappedBuffer(new byte[Frames.HEADER_BYTES + 1]));
+    transferFrames(receiver, sender);
+    sendMessage();
+    int frameCount = 0;
+    for (int count = 0; count < CHECK_COUNT; count++) {
+      frameCount += exchangeFrames();
+    }
+    assertThat(frameCount).isEqualTo(2);
+  }
+
   private void sendMessage() {
     sender.writeOutbound(Unpooled.wrappedBuffer(new byte[Frames.HEADER_BYTES + 1]));
   }

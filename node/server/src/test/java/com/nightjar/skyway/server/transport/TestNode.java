@@ -28,15 +28,20 @@ final class TestNode implements AutoCloseable {
       new MultiThreadIoEventLoopGroup(TrafficClass.values().length, EpollIoHandler.newFactory());
 
   TestNode(TransportConfig config) throws IOException {
-    listener = new PeerListener(config.tls(), config.logger());
+    this(config, new PeerListener(config.tls(), config.logger()));
+    PeerAddress own = config.peers().get(config.nodeIndex());
+    listener.startListening(own.host(), own.port());
+  }
+
+  /** Starts the transport of another generation on the port of {@code listener}. */
+  TestNode(TransportConfig config, PeerListener listener) {
+    this.listener = listener;
     transport = new PeerTransport(config, listener);
     for (TrafficClass trafficClass : TrafficClass.values()) {
       eventLoops.put(trafficClass, group.next());
       transport.openEndpoint(trafficClass, eventLoops.get(trafficClass), this::recordMessage);
     }
     transport.startAccepting();
-    PeerAddress address = config.peers().get(config.nodeIndex());
-    listener.startListening(address.host(), address.port());
   }
 
   void sendText(MessageCategory category, int targetNode, String text) {

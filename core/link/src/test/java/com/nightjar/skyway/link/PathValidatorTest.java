@@ -1,0 +1,50 @@
+package com.nightjar.skyway.link;
+
+import static com.nightjar.skyway.link.LinkPair.SECOND_MICROS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class PathValidatorTest {
+  private final LinkPair pair = new LinkPair(1);
+  private final PathValidator validator = pair.first.validator;
+
+  @ParameterizedTest
+  @CsvSource({"1500, 1420", "1420, 1320", "1280, 1168", "1000, 0"})
+  void followsMtuThatShrinksAndGrows(int mtu, int expectedPacketBytes) {
+    pair.first.setMegabitsPerSecond(5);
+    pair.runFor(SECOND_MICROS);
+    assertThat(validator.getMaxPacketBytes()).isEqualTo(Link.MAX_PACKET_BYTES);
+
+    pair.first.path.maxPacketBytes = mtu - SimulatedPath.CARRIER_BYTES;
+    pair.runFor(SECOND_MICROS);
+    assertThat(validator.getMaxPacketBytes()).isEqualTo(expectedPacketBytes);
+
+    pair.first.path.maxPacketBytes = Link.MAX_PACKET_BYTES;
+    pair.verifyCompleteDelivery(6 * SECOND_MICROS);
+    assertThat(validator.getMaxPacketBytes()).isEqualTo(Link.MAX_PACKET_BYTES);
+  }
+
+  @Test
+  void invalidatesPathWhoseReturnDirectionIsBlocked() {
+    pair.runFor(SECOND_MICROS);
+    pair.second.path.lossRate = 1;
+    pair.runFor(SECOND_MICROS);
+
+    assertThat(validator.getMaxPacketBytes()).isZero();
+  }
+
+  @Test
+  void keepsLossyPathValid() {
+    pair.first.path.lossRate = 0.1;
+    pair.second.path.lossRate = 0.1;
+    pair.runFor(SECOND_MICROS);
+
+    for (int step = 0; step < 2_000; step++) {
+      pair.runFor(10_000);
+      assertThat(validator.getMaxPacketBytes()).isPositive();
+    }
+  }
+}

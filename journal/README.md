@@ -54,6 +54,8 @@ The two `recovery-model-*.patch` files are separate changes to the C++ model of 
 | | [cross-shard-plans](cross-shard-plans.md) | How does a plan span shards without locks? |
 | | [shard-failover](shard-failover.md) | How does a request get past a shard's failed nodes? |
 | | [layout-changes](layout-changes.md) | How do shards, regions and corridors change under load? |
+| | [membership](membership.md) | How does the simulator run the real layout logic, and when can a corridor gain cells? |
+| | [cluster-versions](cluster-versions.md) | How do two releases run together, and until when is a rollback safe? |
 | | [peer-transport](peer-transport.md) | What stalls a TCP link, and what prevents it? |
 | | [lasting-faults](lasting-faults.md) | How does the simulator require progress before faults are repaired? |
 | | [protocol-review](protocol-review.md) | What did a review find that the simulator had missed? |

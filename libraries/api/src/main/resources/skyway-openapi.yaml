@@ -1026,6 +1026,7 @@ components:
         horizontal_margin_m: {type: number}
         vertical_margin_m: {type: number}
         time_margin_s: {type: number}
+        cover_version: {type: integer, default: 1}
     FlightRequest:
       type: object
       required: [plan]
@@ -1042,6 +1043,7 @@ components:
         horizontal_margin_m: {type: number}
         vertical_margin_m: {type: number}
         time_margin_s: {type: number}
+        cover_version: {type: integer, default: 1}
     FlightAnswer:
       type: object
       required: [plan, warnings, delay_seconds, take_off]
@@ -1211,6 +1213,11 @@ components:
           required: [jwks]
           properties:
             jwks: {description: The text of token-keys.json., type: string}
+        cluster_version:
+          description: Finalizes an upgrade, if every node serves and supports this version.
+          type: object
+          properties:
+            number: {type: integer, minimum: 4}
         token_issuers:
           type: object
           properties:
@@ -1428,6 +1435,15 @@ components:
         through: {type: string}
         freed_through: {type: string, description: The position through which the space of archived plans is free.}
         configuration_version: {type: integer}
+        cluster_version:
+          type: object
+          properties:
+            active: {type: integer, description: The version whose formats and rules the node writes.}
+            pinned: {type: integer, description: The version that a release needs to open the data directory.}
+            latest: {type: integer, description: The highest version of the node's release.}
+            serving: {type: boolean}
+            changes_layout: {type: boolean}
+            differing_nodes: {type: array, items: {type: string}, description: The nodes whose last digest differed from this node's.}
         lag_micros: {type: integer, format: int64, description: "How far through is behind the node's clock."}
         verdict_latency: {type: object, description: Diagnostics whose fields may change.}
         waiting_request_count: {type: integer}

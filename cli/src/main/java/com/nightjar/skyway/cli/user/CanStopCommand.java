@@ -14,7 +14,7 @@ import picocli.CommandLine.Parameters;
 /** Says whether a shard group keeps deciding plans without one of its nodes. */
 @Command(
     name = "can-stop",
-    description = "Says whether the node's shard keeps a majority without it. Exits with 1 if not.")
+    description = "Says whether the node's shard keeps a majority without it, and the other digests agree. Exits with 1 if not.")
 final class CanStopCommand implements Callable<Integer> {
   private record Answer(String node, boolean canStop, List<String> remainingNodes, int majority) {}
 
@@ -33,11 +33,12 @@ final class CanStopCommand implements Callable<Integer> {
       List<String> remainingNodes =
           report.listSurvivors(node).stream().map(ClusterReport.NodeReport::name).toList();
       int majority = report.getMajority(node);
-      boolean canStop = remainingNodes.size() >= majority;
+      boolean hasMismatch = report.hasOtherDivergedNode(node);
+boolean canStop = remainingNodes.size() >= majority && !hasMismatch;
       List<String> lines =
           new ArrayList<>(canStop ? List.of() : ClusterStatusCommand.describeReport(report));
       lines.add(
-          "%s %s be stopped: %d nodes of shard %d would decide plans without it, and a majority is %d"
+          hasMismatch ? nodeName + " CANNOT be stopped: digests differ; first roll back the node that differs from the most others, with a new data directory" : "%s %s be stopped: %d nodes of shard %d would decide plans without it, and a majority is %d"
               .formatted(
                   nodeName,
                   canStop ? "can" : "CANNOT",

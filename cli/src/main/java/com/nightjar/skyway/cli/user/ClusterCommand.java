@@ -8,12 +8,13 @@ import picocli.CommandLine.Command;
 /** Groups the commands about a running cluster. */
 @Command(
     name = "cluster",
-    description = "Inspects or resumes a running cluster.",
+    description = "Inspects, resumes or upgrades a running cluster.",
     subcommands = {
       ClusterStatusCommand.class,
       AttestCommand.class,
       BootstrapCommand.class,
       ConfirmTimeCommand.class,
-      CanStopCommand.class
+      CanStopCommand.class,
+FinalizeCommand.class
     })
 public final class ClusterCommand {}

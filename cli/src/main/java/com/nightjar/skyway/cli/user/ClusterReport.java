@@ -1,5 +1,6 @@
 package com.nightjar.skyway.cli.user;
 
+import com.nightjar.skyway.membership.VersionReport;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.nightjar.skyway.api.AnswerJson;
@@ -58,6 +59,14 @@ record ClusterReport(int servingCount, boolean hasMajority, List<NodeReport> nod
       @Nullable Long watermarkDelayMs,
       List<String> unreachableFrom,
       @Nullable JsonNode status) {
+    @Nullable VersionReport readVersions() {
+      return status == null ? null : AnswerJson.MAPPER.convertValue(status.get("cluster_version"), VersionReport.class);
+    }
+
+    private boolean reportsMismatch(NodeReport other) {
+      return status != null && status.at("/cluster_version/differing_nodes").valueStream().anyMatch(name -> name.asText().equals(other.name()));
+    }
+
     private MemoryLevel readDiskLevel() {
       return status == null || !status.has("disk_level")
           ? MemoryLevel.NORMAL
@@ -109,8 +118,13 @@ record ClusterReport(int servingCount, boolean hasMajority, List<NodeReport> nod
             "region %s: %s is slow; verdicts wait %d ms for it, and %d ms for the median node"
                 .formatted(node.region(), node.name(), delayMillis, usualMillis));
       }
-      if (node.status() instanceof JsonNode status
-          && !status.path("bbr_available").asBoolean(true)
+      List<NodeReport> differing = listDifferingNodes(node);
+      if (!differing.isEmpty()) {
+        problems.add(
+            "region %s: the digest of %s DIFFERS from that of %s"
+                .formatted(node.region(), node.name(), String.join(", ", differing.stream().map(NodeReport::name).toList())));
+      }
+      if (node.status() instanceof JsonNode status && !status.path("bbr_available").asBoolean(true)
           && listGroup(node).size() > 1) {
         problems.add(
             "region %s: %s lacks BBR, so packet loss limits its snapshots; load the kernel module tcp_bbr, and restart it"
@@ -158,6 +172,19 @@ record ClusterReport(int servingCount, boolean hasMajority, List<NodeReport> nod
             others.stream().filter(peer -> !peer.unreachableFrom().contains(node.name())).count()
                 >= getMajority(stopped))
         .toList();
+  }
+
+  /**
+   * Returns whether some node differs from more digests than {@code stopped} does. Nodes stop when
+   * they differ from a majority, so a faulty release must not reach one.
+   */
+  boolean hasOtherDivergedNode(NodeReport stopped) {
+    int ownCount = listDifferingNodes(stopped).size();
+    return nodes.stream().anyMatch(node -> listDifferingNodes(node).size() > ownCount);
+  }
+
+  private List<NodeReport> listDifferingNodes(NodeReport node) {
+    return listGroup(node).stream().filter(other -> node.reportsMismatch(other) || other.reportsMismatch(node)).toList();
   }
 
   int getMajority(NodeReport member) {

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.cli.user;
 
+import com.nightjar.skyway.membership.VersionReport;
 import com.nightjar.skyway.cli.ConnectionOptions;
 import com.nightjar.skyway.client.SkywayClient;
 import java.io.IOException;
@@ -35,9 +36,19 @@ final class ClusterStatusCommand implements Callable<Integer> {
     return millis == null ? "-" : millis + " ms";
   }
 
+  private static String formatVersions(@Nullable VersionReport versions) {
+    if (versions == null) {
+      return "-";
+    }
+    if (versions.pinned() > versions.active()) {
+      return "%d, pinned to %d".formatted(versions.active(), versions.pinned());
+    }
+    return versions.active() + (versions.latest() > versions.active() ? ", supports " + versions.latest() : "");
+  }
+
   static List<String> describeReport(ClusterReport report) {
     List<List<String>> rows = new ArrayList<>();
-    rows.add(List.of("NODE", "REGION", "SHARD", "SERVING", "LAG", "WATERMARK", "DETAIL"));
+    rows.add(List.of("NODE", "REGION", "SHARD", "SERVING", "LAG", "WATERMARK", "VERSION", "DETAIL"));
     report
         .nodes()
         .forEach(node ->
@@ -49,7 +60,7 @@ final class ClusterStatusCommand implements Callable<Integer> {
                     node.serving() ? "yes" : "NO",
                     formatMillis(node.lagMs()),
                     formatMillis(node.watermarkDelayMs()),
-                    node.detail())));
+                    formatVersions(node.readVersions()), node.detail())));
     List<String> lines = new ArrayList<>(Output.formatTable(rows));
     lines.addAll(report.listPeerProblems());
     lines.add(

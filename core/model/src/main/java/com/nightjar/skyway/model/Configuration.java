@@ -51,6 +51,7 @@ public final class Configuration {
 
   private final List<Version> versions;
   private final DamagedZones damagedZones;
+private final int finalizedClusterVersion;
   private final Set<PlanId> replacedLostIds = new HashSet<>();
   private final Map<String, OperatorSettings> settingsByOperator = new LinkedHashMap<>();
 
@@ -63,6 +64,11 @@ public final class Configuration {
   public Configuration(List<Version> versions) {
     this.versions = List.copyOf(versions);
     damagedZones = Objects.requireNonNullElse(findLatest(DamagedZones.class), DamagedZones.NONE);
+    finalizedClusterVersion =
+        versions.stream()
+            .mapToInt(version -> version.edit() instanceof VersionEdit edit ? edit.number() : 0)
+            .max()
+            .orElse(0);
     for (int index = 0; index < versions.size(); index++) {
       Version version = versions.get(index);
       if (version.number() != index + 1) {
@@ -82,6 +88,11 @@ public final class Configuration {
 
   public long getVersion() {
     return versions.size();
+  }
+
+  /** Returns the highest number of a {@link VersionEdit}, or 0. */
+  public int getFinalizedClusterVersion() {
+    return finalizedClusterVersion;
   }
 
   public List<Version> listVersions() {

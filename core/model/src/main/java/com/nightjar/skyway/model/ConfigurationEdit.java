@@ -13,7 +13,8 @@ public sealed interface ConfigurationEdit
         TokenIssuers,
         RetentionEdit,
         DamagedZones,
-        HandoverAnnouncement {
+        HandoverAnnouncement,
+VersionEdit {
   /** The kinds of edits. The ordinals are stored. */
   @SuppressWarnings("ImmutableEnumChecker") // The readers have no state.
   enum Kind {
@@ -24,7 +25,8 @@ public sealed interface ConfigurationEdit
     RETENTION(RetentionEdit.class, RetentionEdit::readFrom),
     LAYOUT(LayoutEdit.class, LayoutEdit::readFrom),
     DAMAGED_ZONES(DamagedZones.class, DamagedZones::readFrom),
-    HANDOVER_ANNOUNCEMENT(HandoverAnnouncement.class, HandoverAnnouncement::readFrom);
+    HANDOVER_ANNOUNCEMENT(HandoverAnnouncement.class, HandoverAnnouncement::readFrom),
+CLUSTER_VERSION(VersionEdit.class, VersionEdit::readFrom);
 
     public static final List<Kind> ALL = List.of(values());
 

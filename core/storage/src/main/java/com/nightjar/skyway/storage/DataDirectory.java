@@ -23,7 +23,10 @@ import org.slf4j.LoggerFactory;
 
 /** A node's data directory, locked against other processes and checked against its identity. */
 public final class DataDirectory implements Closeable {
-  /** Rises with each change to any file in the directory that older versions cannot read. */
+  /**
+   * Makes releases before 0.4.0 refuse the directory. It stays fixed, because opening must not
+   * prevent a rollback: later formats are {@link com.nightjar.skyway.model.ClusterVersion}s.
+   */
   static final int FORMAT_VERSION = 4;
 
   private static final String IDENTITY_FILE_NAME = "identity.properties";

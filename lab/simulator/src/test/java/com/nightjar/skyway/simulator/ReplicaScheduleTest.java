@@ -143,6 +143,7 @@ final class ReplicaScheduleTest {
     assertThat(diverging.cluster.getNodes())
         .map(SimulatedNode::isServing)
         .containsExactly(false, true, true, true, true);
+    assertThat(diverging.getNode(0, 1).getProcess().getRegistry().listDifferingNodes()).containsExactly("region-0-0");
 
     diverging.getNode(0, 0).crashNode();
     diverging.getNode(0, 4).crashNode();

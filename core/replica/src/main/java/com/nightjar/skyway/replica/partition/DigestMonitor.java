@@ -1,5 +1,6 @@
 package com.nightjar.skyway.replica.partition;
 
+import com.nightjar.skyway.replica.status.StatusRegistry;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.StateSummary;
 import com.nightjar.skyway.replica.ReplicaConfig;
@@ -32,6 +33,7 @@ final class DigestMonitor {
   private final PartitionHealth health;
   private final Outbox outbox;
   private final Counters counters;
+private final StatusRegistry registry;
   private final TreeMap<Integer, PartitionMessage.Digest> uncheckedReportsByRegion =
       new TreeMap<>();
   private final BitSet differingRegions = new BitSet();
@@ -45,7 +47,8 @@ final class DigestMonitor {
       PlanStore store,
       PartitionHealth health,
       Outbox outbox,
-      Counters counters) {
+      Counters counters, StatusRegistry registry) {
+this.registry = registry;
     this.config = config;
     this.partition = partition;
     this.store = store;
@@ -99,7 +102,10 @@ final class DigestMonitor {
       return true;
     }
     boolean isEqual = expected.equals(report);
-    differingRegions.set(region, !isEqual);
+    if (differingRegions.get(region) == isEqual) {
+      differingRegions.flip(region);
+      registry.publishDifferingRegions(partition, differingRegions);
+    }
     if (isEqual) {
       counters.incrementCounter(Counter.MATCHED_DIGESTS);
     } else if (differingRegions.cardinality() > config.getRegionCount() / 2

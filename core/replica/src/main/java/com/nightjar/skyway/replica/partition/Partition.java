@@ -127,7 +127,7 @@ public final class Partition {
     pruner = new StorePruner(engine, store, health, registry);
     verdictPoll = new StoredVerdictPoll(config, id, engine, health, outbox);
     probe = new QuorumProbe(config, id, health, outbox, this::findAcknowledgedBound);
-    digests = new DigestMonitor(config, id, store, health, outbox, counters);
+    digests = new DigestMonitor(config, id, store, health, outbox, counters, registry);
   }
 
   /** Indexes the store's live plans. It precedes all other calls, and may take seconds. */

@@ -230,7 +230,7 @@ final class ReadSlicer {
     DryRun corridorRun =
         PlanParts.isEmpty(corridorPart)
             ? null
-            : engine.startDryRun(PlanCodec.encodePlan(corridorPart, airspace), position);
+            : engine.startDryRun(PlanCodec.encodeSavedPlan(corridorPart, airspace), position);
     Verdict[] verdict = {Verdict.ADMITTED};
     return new Slices<>(
         groupCount + 1L,
@@ -283,7 +283,7 @@ final class ReadSlicer {
     Plan part = PlanParts.selectCellPart(plan, cells);
     return PlanParts.isEmpty(part)
         ? Verdict.ADMITTED
-        : engine.startDryRun(PlanCodec.encodePlan(part, airspace), position).checkCellRules();
+        : engine.startDryRun(PlanCodec.encodeSavedPlan(part, airspace), position).checkCellRules();
   }
 
   private @Nullable Verdict findSavedVerdict(EncodedPlan plan, long position) {

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.replica.status;
 
+import java.util.BitSet;
 import com.nightjar.skyway.engine.EngineStatistics;
 import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.Positions;
@@ -80,6 +81,7 @@ public final class StatusRegistry {
   private volatile MemoryLevel ownDiskLevel = MemoryLevel.NORMAL;
   private volatile MemoryLevels diskLevels = new MemoryLevels(List.of());
   private final Map<Integer, MemoryLevel> deferralLevelByPartition = new ConcurrentHashMap<>();
+  private final Map<Integer, List<String>> differingNodesByPartition = new ConcurrentHashMap<>();
   private volatile MemoryLevels deferralLevels = new MemoryLevels(List.of());
 
   public StatusRegistry(ReplicaConfig config, LongSupplier monotonicClock, long wallClockMicros) {
@@ -169,6 +171,15 @@ public final class StatusRegistry {
       position = Math.min(position, indexedPositions.get(index));
     }
     return position;
+  }
+
+  public void publishDifferingRegions(int partition, BitSet regions) {
+    differingNodesByPartition.put(partition, regions.stream().mapToObj(config.listPeerNames()::get).toList());
+  }
+
+  /** Returns the nodes whose last comparable digest of some partition differed from this node's. */
+  public List<String> listDifferingNodes() {
+    return differingNodesByPartition.values().stream().flatMap(List::stream).distinct().sorted().toList();
   }
 
   public PartitionProgress getProgress(int partition) {

@@ -77,6 +77,7 @@ public final class StatusService implements AutoCloseable {
         status,
         replica.getConfiguration().getVersion(),
         config.datagramBytesSource().get(),
+        config.layouts().getVersionReport(),
         submissions.addToMap(status.counters()),
         plans.getVerdictLatency());
   }

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.cluster;
 
+import com.nightjar.skyway.model.ClusterVersion;
 import com.nightjar.skyway.api.AirspaceJson;
 import com.nightjar.skyway.api.ClusterAnswer;
 import com.nightjar.skyway.api.ClusterLayouts;
@@ -61,8 +62,7 @@ public final class ClusterDirectory {
     requireUsableNodes(topology);
     ClusterLayouts layouts = createFirstLayouts(UUID.randomUUID(), topology, airspace, shardMap);
     ClusterManifest manifest =
-        new ClusterManifest(
-            layouts.clusterId(),
+        new ClusterManifest(ClusterVersion.LATEST.getNumber(), layouts.clusterId(),
             isSecure,
             hashLayout(layouts.current()),
             ClusterOrigin.EMPTY,
@@ -114,6 +114,11 @@ public final class ClusterDirectory {
     return new ClusterDirectory(path, manifest, layouts);
   }
 
+  /** Returns the cluster version before any finalization. */
+  public int getInitialVersion() {
+    return manifest.formatVersion();
+  }
+
   /** Stores the hosts and ports of {@code source}. */
   public ClusterDirectory replaceAddresses(Topology source) throws IOException {
     // A derived session key depends on the addresses, so it is stored before they change.
@@ -137,8 +142,7 @@ public final class ClusterDirectory {
   private ClusterManifest writeManifest(
       ClusterOrigin origin, UUID sessionKey, Instant firstStartDeadline) throws IOException {
     ClusterManifest newManifest =
-        new ClusterManifest(
-            getClusterId(),
+        new ClusterManifest(getInitialVersion(), getClusterId(),
             isSecure(),
             manifest.configurationHash(),
             origin,

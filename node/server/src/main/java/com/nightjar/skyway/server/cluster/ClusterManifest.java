@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.cluster;
 
+import com.nightjar.skyway.model.ClusterVersion;
 import com.nightjar.skyway.api.JsonInput;
 import com.nightjar.skyway.api.JsonOutput;
 import com.nightjar.skyway.model.RequestException;
@@ -15,18 +16,20 @@ import org.jspecify.annotations.Nullable;
 /**
  * The content of {@code cluster.json}.
  *
+ * @param formatVersion the cluster's first {@link ClusterVersion}
  * @param configurationHash the hash of the settings that verdicts depend on
  * @param sessionKey the key of clients' stored sessions, or null while the layout determines it
  * @param firstStartDeadline see {@link ClusterDirectory#getFirstStartDeadline}
  */
 record ClusterManifest(
+int formatVersion,
     UUID clusterId,
     boolean isSecure,
     long configurationHash,
     ClusterOrigin origin,
     @Nullable UUID sessionKey,
     Instant firstStartDeadline) {
-  private static final int FORMAT_VERSION = 4;
+  
   private static final List<String> REQUIRED_FIELDS =
       List.of("format_version", "cluster_id", "secure", "configuration_hash");
   private static final List<String> FIELDS =
@@ -42,7 +45,7 @@ record ClusterManifest(
     byte[] json =
         JsonOutput.formatDocument(generator -> {
           generator.writeStartObject();
-          generator.writeNumberField("format_version", FORMAT_VERSION);
+          generator.writeNumberField("format_version", formatVersion);
           generator.writeStringField("cluster_id", clusterId.toString());
           generator.writeBooleanField("secure", isSecure);
           generator.writeNumberField("configuration_hash", configurationHash);
@@ -58,7 +61,8 @@ record ClusterManifest(
   }
 
   private static ClusterManifest readManifest(JsonInput input) throws IOException {
-    UUID clusterId = new UUID(0, 0);
+    int formatVersion = 0;
+UUID clusterId = new UUID(0, 0);
     boolean isSecure = true;
     long configurationHash = 0;
     ClusterOrigin origin = ClusterOrigin.EMPTY;
@@ -67,7 +71,7 @@ record ClusterManifest(
     JsonInput.Fields fields = input.startObject(FIELDS);
     while (fields.advanceField()) {
       switch (fields.getName()) {
-        case "format_version" -> requireKnownVersion(input.readInt());
+        case "format_version" -> formatVersion = requireKnownVersion(input.readInt());
         case "cluster_id" -> clusterId = input.readUuid();
         case "secure" -> isSecure = input.readBoolean();
         case "configuration_hash" -> configurationHash = input.readLong(0, Long.MAX_VALUE);
@@ -79,14 +83,15 @@ record ClusterManifest(
       }
     }
     fields.requireFields(REQUIRED_FIELDS);
-    return new ClusterManifest(
+    return new ClusterManifest(formatVersion, 
         clusterId, isSecure, configurationHash, origin, sessionKey, firstStartDeadline);
   }
 
-  private static void requireKnownVersion(int version) {
-    if (version < 1 || version > FORMAT_VERSION) {
+  private static int requireKnownVersion(int version) {
+    if (version < 1 || version > ClusterVersion.LATEST.getNumber()) {
       throw RequestException.createInvalid(
-          "format_version is %d, but this program reads versions 1 to %d", version, FORMAT_VERSION);
-    }
+          "format_version is %d, but this program reads versions 1 to %d", version, ClusterVersion.LATEST.getNumber());
+}
+return Math.max(version, ClusterVersion.FIRST_NUMBER);
   }
 }

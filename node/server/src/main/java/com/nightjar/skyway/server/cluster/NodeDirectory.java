@@ -1,5 +1,7 @@
 package com.nightjar.skyway.server.cluster;
 
+import com.nightjar.skyway.membership.VersionState;
+import com.nightjar.skyway.model.ClusterVersion;
 import com.nightjar.skyway.api.ClusterLayouts;
 import com.nightjar.skyway.api.Layout;
 import com.nightjar.skyway.storage.DataDirectory;
@@ -43,7 +45,8 @@ public record NodeDirectory(Path root) {
 
   /** Returns what this directory and {@code cluster} together know of the layouts. */
   public ClusterLayouts readLayouts(ClusterDirectory cluster) throws IOException {
-    ClusterLayouts known = cluster.getLayouts();
+    VersionState _ = readVersionState(cluster);
+ClusterLayouts known = cluster.getLayouts();
     Optional<ClusterLayouts> stored = LayoutFile.readLayouts(root, known.clusterId());
     if (stored.isEmpty() && !listGenerationPaths().isEmpty()) {
       // The node could otherwise start a deleted generation again, and delete the current one.
@@ -56,6 +59,25 @@ public record NodeDirectory(Path root) {
     requireNoMissedRollback(merged);
     requireKnownGenerations(merged);
     return merged;
+  }
+
+  /** Returns the recorded cluster version, and refuses a directory that needs a later release. */
+  public VersionState readVersionState(ClusterDirectory cluster) throws IOException {
+    VersionState state =
+        VersionFile.readState(root).orElse(VersionState.ofActive(cluster.getInitialVersion()));
+    if (state.pinned() > ClusterVersion.LATEST.getNumber()) {
+      throw new IOException(
+          "data directory %s needs cluster version %d, but this release supports up to %d; %s"
+              .formatted(root, state.pinned(), ClusterVersion.LATEST.getNumber(),
+                  state.pinned() == state.active()
+                      ? "the upgrade is finalized, so use the newer release"
+                      : "start the newer release, and run 'skyway cluster finalize', or add --abort to permit a rollback"));
+    }
+    return state;
+  }
+
+  public void writeVersionState(VersionState state) throws IOException {
+    VersionFile.writeState(root, state);
   }
 
   /** Returns the content of each readable layout file, without checking it against the data. */

@@ -1,5 +1,8 @@
 package com.nightjar.skyway.server.configuration;
 
+import com.nightjar.skyway.membership.VersionReport;
+import com.nightjar.skyway.model.ClusterVersion;
+import com.nightjar.skyway.model.VersionEdit;
 import com.nightjar.skyway.api.ClusterLayouts;
 import com.nightjar.skyway.api.Layout;
 import com.nightjar.skyway.api.LayoutProgress;
@@ -32,4 +35,12 @@ public interface LayoutService {
 
   /** Raises {@link RequestException} for a handover to a successor that is not ready. */
   void checkEdit(long baseVersion, LayoutEdit edit);
+
+  /** Returns the version of new plans. It reflects {@link ReplicaService#getConfiguration}. */
+  ClusterVersion getClusterVersion();
+
+  VersionReport getVersionReport();
+
+  /** Checks and pins every node. The result fails with {@link RequestException} if one objects. */
+  CompletableFuture<?> prepareVersionEdit(long baseVersion, VersionEdit edit);
 }

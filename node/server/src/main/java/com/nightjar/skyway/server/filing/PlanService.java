@@ -1,5 +1,7 @@
 package com.nightjar.skyway.server.filing;
 
+import com.nightjar.skyway.model.ClusterVersion;
+import com.nightjar.skyway.model.VersionEdit;
 import com.nightjar.skyway.api.Consistency;
 import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.model.Airspace;
@@ -48,6 +50,7 @@ public final class PlanService {
   private final AdmissionGate admission;
   private final ConfigurationService configurations;
   private final RetentionGuard retention;
+private final LayoutService layouts;
   private final VerdictResponses responses;
 
   public PlanService(
@@ -64,11 +67,16 @@ public final class PlanService {
 
     this.replica = replica;
     this.salvage = salvage;
+this.layouts = layouts;
     retention = new RetentionGuard(replica, configurations, layouts);
     responses = new VerdictResponses(salvage, airspace, replica, registry);
   }
 
-  public DryRunService getDryRuns() {
+  public ClusterVersion getClusterVersion() {
+return layouts.getClusterVersion();
+}
+
+public DryRunService getDryRuns() {
     return new DryRunService(airspace, replica, this);
   }
 
@@ -194,6 +202,9 @@ public final class PlanService {
     if (plan.options().change() instanceof ConfigurationChange(long _, RuleEdit edit)) {
       return configurations.requireKnownStart(context, plan, id, edit);
     }
+    if (plan.options().change() instanceof ConfigurationChange(long baseVersion, VersionEdit edit)) {
+      return layouts.prepareVersionEdit(baseVersion, edit);
+    }
     return startSuspensionCheck(context, plan);
   }
 
@@ -209,7 +220,7 @@ public final class PlanService {
     caller.authorizeFiling(plan);
     configurations.authorizeFiling(caller, plan);
 
-    return PlanCodec.encodePlan(plan, current);
+    return PlanCodec.encodePlan(plan, current, getClusterVersion());
   }
 
   /** Yields the decided plan {@code id}, if the caller may replace it. */

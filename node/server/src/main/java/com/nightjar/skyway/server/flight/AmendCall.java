@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param request if there are {@code coordinates}, it is a diversion that lacks its reservations
  */
 public record AmendCall(
-    AmendRequest request, @Nullable JsonNode coordinates, ImportOptions options) {
+    AmendRequest request, @Nullable JsonNode coordinates, ImportOptions options, int coverVersion) {
   private static final List<String> CHANGE_FIELDS =
       List.of("shift_seconds", "release_after", "reservations", "coordinates");
   private static final List<String> FIELDS =
@@ -106,6 +106,6 @@ public record AmendCall(
     return new AmendCall(
         new AmendRequest(Instant.EPOCH.plusNanos(asOfNanos), change, exit, reference),
         route.getCoordinates(),
-        route.toOptions());
+        route.toOptions(), route.getCoverVersion());
   }
 }

@@ -77,7 +77,8 @@ public final class AmendService {
   }
 
   private CompletableFuture<AmendRequest> resolveRequest(RequestContext context, AmendCall call) {
-    return call.coordinates() == null
+    plans.getClusterVersion().requireCover(call.coverVersion());
+return call.coordinates() == null
         ? CompletableFuture.completedFuture(call.request())
         : flights.runConversion(context, () -> call.convertCoordinates(airspace.get()));
   }

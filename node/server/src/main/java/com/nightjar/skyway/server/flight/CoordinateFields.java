@@ -27,9 +27,14 @@ public final class CoordinateFields {
           "ground_elevation_m",
           "horizontal_margin_m",
           "vertical_margin_m",
-          "time_margin_s");
+          "time_margin_s",
+"cover_version");
 
-  private @Nullable JsonNode coordinates;
+  /** Permanent, so that a request gives the same id on nodes of different releases. */
+  private static final int DEFAULT_COVER_VERSION = 1;
+
+  private int coverVersion = DEFAULT_COVER_VERSION;
+private @Nullable JsonNode coordinates;
   private final Map<String, Instant> times = new HashMap<>();
   private final Map<String, Double> numbers = new HashMap<>();
 
@@ -38,7 +43,8 @@ public final class CoordinateFields {
     switch (name) {
       case "coordinates" -> setCoordinates(input.readTree());
       case "start", "end" -> setTime(name, Instant.EPOCH.plusNanos(input.readTimeNanos()));
-      default -> setNumber(name, input.readDouble());
+      case "cover_version" -> setCoverVersion(input.readInt());
+default -> setNumber(name, input.readDouble());
     }
   }
 
@@ -46,7 +52,15 @@ public final class CoordinateFields {
     coordinates = document;
   }
 
-  public void setTime(String name, Instant time) {
+  public void setCoverVersion(int version) {
+coverVersion = version;
+}
+
+public int getCoverVersion() {
+return coverVersion;
+}
+
+public void setTime(String name, Instant time) {
     times.put(name, time);
   }
 

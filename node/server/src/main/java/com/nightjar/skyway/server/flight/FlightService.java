@@ -77,7 +77,8 @@ public final class FlightService {
       PlanValidator.validatePlan(plan, airspace.get());
       return new FlightAnswer(null, plan, List.of());
     }
-    CoordinateConverter.Result result =
+    plans.getClusterVersion().requireCover(request.coverVersion());
+CoordinateConverter.Result result =
         CoordinateConverter.convertToReservations(coordinates, airspace.get(), request.options());
     plan = plan.withEffects(result.reservations(), plan.constraints(), plan.replaces());
     PlanValidator.validatePlan(plan, airspace.get());

@@ -271,7 +271,7 @@ final class RequestDecoder {
             request.hasExit() ? decodeExit(request.getExit()) : null,
             request.hasReference() ? request.getReference() : null),
         route.getCoordinates(),
-        route.toOptions());
+        route.toOptions(), route.getCoverVersion());
   }
 
   private static CoordinateFields decodeCoordinateFields(Message request) {
@@ -287,7 +287,8 @@ final class RequestDecoder {
                         json.getBytes(StandardCharsets.UTF_8), JsonInput::readTree));
             case Timestamp time when CoordinateFields.OPTION_NAMES.contains(name) ->
                 route.setTime(name, decodeInstant(time));
-            case Double number -> route.setNumber(name, number);
+            case Integer version when name.equals("cover_version") -> route.setCoverVersion(version);
+case Double number -> route.setNumber(name, number);
             default -> {}
           }
         });

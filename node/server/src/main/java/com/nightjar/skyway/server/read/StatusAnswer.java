@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.read;
 
+import com.nightjar.skyway.membership.VersionReport;
 import com.nightjar.skyway.engine.EngineStatistics;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Topology;
@@ -29,6 +30,7 @@ public record StatusAnswer(
     String freedThrough,
     @Nullable Long lagMicros,
     long configurationVersion,
+VersionReport clusterVersion,
     int waitingRequestCount,
     MemoryLevel diskLevel,
     boolean bbrAvailable,
@@ -49,6 +51,7 @@ public record StatusAnswer(
       NodeStatus status,
       long configurationVersion,
       Map<String, Integer> datagramBytesByPeer,
+VersionReport clusterVersion,
       Map<String, Long> counters,
       Latency verdictLatency) {
     long lagMicros = status.getLagMicros(ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
@@ -61,8 +64,7 @@ public record StatusAnswer(
         Positions.formatPosition(status.through()),
         Positions.formatPosition(status.freedThrough()),
         status.through() == Positions.ORIGIN ? null : Long.valueOf(Math.max(0, lagMicros)),
-        configurationVersion,
-        status.waitingRequestCount(),
+        configurationVersion, clusterVersion, status.waitingRequestCount(),
         status.memory().ownDiskLevel(),
         CongestionControl.isBbrAvailable(),
         datagramBytesByPeer,

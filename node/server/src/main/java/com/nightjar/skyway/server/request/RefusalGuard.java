@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.request;
 
+import com.nightjar.skyway.model.VersionEdit;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.ConfigurationEdit;
 import com.nightjar.skyway.model.DamagedZones;
@@ -130,7 +131,8 @@ public final class RefusalGuard {
       case TokenKeySet _, TokenIssuers _ -> refusal.getCode() == ErrorCode.UNAUTHENTICATED;
       case LayoutEdit _, HandoverAnnouncement _ ->
           !concernsAccess && caller.scopes().contains(Scope.CONFIGURATION);
-      case RuleEdit _, RetentionEdit _, DamagedZones _ -> false;
+      case VersionEdit _ -> !concernsAccess;
+case RuleEdit _, RetentionEdit _, DamagedZones _ -> false;
     };
   }
 

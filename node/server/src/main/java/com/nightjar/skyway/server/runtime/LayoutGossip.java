@@ -44,7 +44,8 @@ final class LayoutGossip {
       List<Integer> startedShards,
       StartPositions startPositions,
       List<UUID> endedClusterIds,
-      int storedGeneration) {}
+      int storedGeneration,
+int clusterVersion) {}
 
   private record AgedStage(Stage stage, long ageNanos) {}
 
@@ -56,6 +57,7 @@ final class LayoutGossip {
   private final StartedShards startedShards;
   private final RestoredStart restoredStart;
   private final ClusterFence fence;
+private final VersionManager versions;
   private final Supplier<ClusterLayouts> ownLayouts;
   private final Map<String, Report> reportsByNode = new ConcurrentHashMap<>();
   private final Set<String> polledAbsentNames = ConcurrentHashMap.newKeySet();
@@ -68,7 +70,8 @@ final class LayoutGossip {
       IntSupplier storedGeneration,
       StartedShards startedShards,
       RestoredStart restoredStart,
-      ClusterFence fence) {
+      ClusterFence fence, VersionManager versions) {
+this.versions = versions;
     this.fence = fence;
     this.restoredStart = restoredStart;
     this.startedShards = startedShards;
@@ -177,8 +180,7 @@ final class LayoutGossip {
         listReports(layouts.successorId()),
         startedShards.listShards(),
         restoredStart.getPositions(),
-        fence.listEndedClusters(),
-        storedGeneration.getAsInt());
+        fence.listEndedClusters(), storedGeneration.getAsInt(), versions.getState().active());
   }
 
   private CompletableFuture<Void> startPoll(Topology.Node node, Consumer<ClusterLayouts> receiver) {
@@ -195,7 +197,8 @@ final class LayoutGossip {
       ClusterLayouts.Summary own = ownLayouts.get().createSummary();
 
       if (own.clusterId().equals(summary.layouts().clusterId())) {
-        restoredStart.addPositions(summary.startPositions());
+        versions.receivePeerVersion(summary.clusterVersion());
+restoredStart.addPositions(summary.startPositions());
         startedShards.addShards(summary.startedShards());
         restoredStart.recordAnswer(peer.name(), startPosition);
       }

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.runtime;
 
+import com.nightjar.skyway.model.ClusterVersion;
 import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.ClusterLayouts;
 import com.nightjar.skyway.api.Layout;
@@ -75,6 +76,7 @@ final class LayoutManager {
   private final RestoredStart restoredStart;
   private final StoredHistory storedHistory;
   private final LayoutGossip gossip;
+private final VersionManager versions;
   private final Generations generations;
   private final AtomicBoolean isPollRequested = new AtomicBoolean(true);
   private final NodeLayoutCopy layoutCopy;
@@ -113,7 +115,8 @@ final class LayoutManager {
     startedShards = new StartedShards(directory.root());
     restoredStart = new RestoredStart(settings.cluster(), directory, settings.nodeName());
     storedHistory = new StoredHistory(directory, layouts.clusterId());
-    ClusterFence fence = new ClusterFence(settings, failure);
+    versions = new VersionManager(settings, listener, failure);
+ClusterFence fence = new ClusterFence(settings, failure);
     gossip =
         new LayoutGossip(
             listener,
@@ -121,14 +124,14 @@ final class LayoutManager {
             this::getLayouts,
             this::findStoredGeneration,
             startedShards,
-            restoredStart,
-            fence);
+            restoredStart, fence, versions);
     listener.setUnknownTransportListener(this::handleUnknownTransport);
     listener.setOfferReceiver(this::receiveOffer);
-    if (!directory.isInitialized()) {
+    if (!directory.isInitialized() || versions.getState().active() < ClusterVersion.OLDEST.getNumber()) {
       layouts = discoverLayouts();
     }
     fence.requireNoSuccessor();
+versions.requireSupportedVersion();
     List<Layout> ownLayouts = layouts.requireNodeLayouts(settings.nodeName());
     if (layouts.hasChanged()) {
       storeLayouts(layouts);
@@ -146,6 +149,7 @@ final class LayoutManager {
             api::flushAnswers,
             lockListener);
     historyExchange.startServing(generations);
+versions.startReporting(this);
     storedHistory.recordLayouts(layouts, generations);
     directory.deleteAbandonedSuccessors(layouts);
     if (findFirstShard().isPresent() && generations.listReplicas().getFirst().hasAdvancedStores()) {
@@ -195,7 +199,11 @@ final class LayoutManager {
     }
   }
 
-  Generations getGenerations() {
+  VersionManager getVersions() {
+return versions;
+}
+
+Generations getGenerations() {
     return generations;
   }
 
@@ -397,8 +405,9 @@ final class LayoutManager {
   }
 
   private void checkLayouts() throws IOException, InterruptedException {
-    Layout successor = layouts.successor();
-    if (successor != null) {
+versions.applyConfiguration(generations.getService().getConfiguration());
+Layout successor = layouts.successor();
+if (successor != null) {
       checkSuccessor(successor);
     }
     adoptLayouts(layouts.abandonSuccessors(listAbandonedIds()));

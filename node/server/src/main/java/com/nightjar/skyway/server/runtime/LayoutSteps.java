@@ -1,5 +1,8 @@
 package com.nightjar.skyway.server.runtime;
 
+import com.nightjar.skyway.membership.VersionReport;
+import com.nightjar.skyway.model.ClusterVersion;
+import com.nightjar.skyway.model.VersionEdit;
 import com.nightjar.skyway.api.ClusterLayouts;
 import com.nightjar.skyway.api.Layout;
 import com.nightjar.skyway.api.LayoutChange;
@@ -125,6 +128,34 @@ final class LayoutSteps implements LayoutService {
       throw new RequestException(
           ErrorCode.UNAVAILABLE, "a shard of the successor has no majority that has caught up");
     }
+  }
+
+  @Override
+  public ClusterVersion getClusterVersion() {
+    return ClusterVersion.findNearest(
+        Math.max(
+            manager.getVersions().getState().active(),
+            generations.getService().getConfiguration().getFinalizedClusterVersion()));
+  }
+
+  @Override
+  public VersionReport getVersionReport() {
+    return manager.getVersions().createReport();
+  }
+
+  @Override
+  public CompletableFuture<?> prepareVersionEdit(long baseVersion, VersionEdit edit) {
+    long knownVersion = generations.getService().getConfiguration().getVersion();
+    // No abort could remove a pin for a base version that does not exist.
+    if (baseVersion > knownVersion) {
+      throw new RequestException(
+          ErrorCode.UNAVAILABLE,
+          "base_version is %d, but the node has version %d".formatted(baseVersion, knownVersion));
+    }
+    // An edit of a consumed version gets its stored verdict, or is excluded.
+    return baseVersion < knownVersion
+        ? CompletableFuture.allOf()
+        : manager.getVersions().prepareEdit(getLayouts().listNodes(), baseVersion, edit);
   }
 
   private void prepareSuccessor(LayoutChange change) throws IOException, InterruptedException {

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.runtime;
 
+import com.nightjar.skyway.model.ClusterVersion;
 import com.nightjar.skyway.replica.MemoryLevel;
 import com.nightjar.skyway.server.cluster.ReloadableSslContext;
 import com.nightjar.skyway.server.cluster.SecurityFiles;
@@ -70,6 +71,13 @@ final class NodeMonitor implements AutoCloseable {
 
   PrometheusMeterRegistry getRegistry() {
     return registry;
+  }
+
+  void watchVersions(VersionManager versions) {
+    metrics.addGauge("cluster.version", _ -> versions.getState().active());
+    metrics.addGauge("cluster.version.pinned", _ -> versions.getState().pinned());
+    metrics.addGauge("cluster.version.latest", _ -> ClusterVersion.LATEST.getNumber());
+    metrics.addGauge("differing.nodes", _ -> generations.getCurrent().getRegistry().listDifferingNodes().size());
   }
 
   /** Tells the replicas which plans the disk has space for. */

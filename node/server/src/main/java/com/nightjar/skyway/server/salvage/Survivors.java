@@ -52,8 +52,8 @@ final class Survivors implements Closeable {
       List<NodeDirectory> directories =
           sortPaths(request.dataDirectories()).stream().map(NodeDirectory::new).toList();
       for (NodeDirectory directory : directories) {
-        directory
-            .listRecordedLayouts(request.cluster().getClusterId(), damagedFiles::add)
+        var _ = directory.readVersionState(request.cluster());
+directory.listRecordedLayouts(request.cluster().getClusterId(), damagedFiles::add)
             .forEach(layouts::addLayouts);
       }
       for (NodeDirectory directory : directories) {

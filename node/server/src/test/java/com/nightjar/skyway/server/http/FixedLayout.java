@@ -1,5 +1,8 @@
 package com.nightjar.skyway.server.http;
 
+import com.nightjar.skyway.membership.VersionReport;
+import com.nightjar.skyway.model.ClusterVersion;
+import com.nightjar.skyway.model.VersionEdit;
 import com.nightjar.skyway.api.ClusterLayouts;
 import com.nightjar.skyway.api.Layout;
 import com.nightjar.skyway.api.LayoutProgress;
@@ -67,6 +70,22 @@ record FixedLayout(Layout layout) implements LayoutService {
 
   @Override
   public void checkEdit(long baseVersion, LayoutEdit edit) {
+    throw createRefusal();
+  }
+
+  @Override
+  public ClusterVersion getClusterVersion() {
+    return ClusterVersion.OLDEST;
+  }
+
+  @Override
+  public VersionReport getVersionReport() {
+    int version = getClusterVersion().getNumber();
+    return new VersionReport(version, version, version, true, false, List.of());
+  }
+
+  @Override
+  public CompletableFuture<?> prepareVersionEdit(long baseVersion, VersionEdit edit) {
     throw createRefusal();
   }
 

@@ -1,0 +1,53 @@
+# Upgrading one node at a time
+
+## Problem
+
+Every upgrade stopped all twelve regions. The preamble required equal wire versions, message tags were list indexes, a data directory was converted on opening,
+and a new plan got the rules of whichever binary received it. The rules that replace this are in [protocol.md](../docs/protocol.md#cluster-versions).
+
+## Options
+
+| question | option | assessment |
+|---|---|---|
+| who selects a format | each link | not built: frames and entries are relayed and stored, so their reader is unknown to the writer |
+| | **one replicated version** | chosen. It is a configuration change, so backups, snapshots and layout changes carry it without new code |
+| when verdicts switch | at the finalization's position | not built: every plan would wait for an undecided finalization |
+| | **each plan stores its rules** | chosen. Two attempts of one id may differ in that byte; the lowest that commits counts, as with time zone data |
+| what prevents a rollback | a check in the command | unsafe: after a 504 the administrator rolls back, the change commits, and every node exits |
+| | **a pin on each disk, before the change is filed** | chosen. The receiving node pins the others, so a plain `POST /v1/plans` cannot skip it |
+| who learns of a pin | every peer, by gossip | the first design. One node pins itself and crashes, the others are rolled back, and its return would stop them all |
+| | **only its own node** | chosen. Peers pass on only the admitted version |
+| what stops an old binary | the peer's preamble | not built: it precedes TLS, so anyone could stop a node |
+| | **an authenticated summary, or the admitted change** | chosen. The preamble only refuses the connection |
+| a new cover | look up the earlier cover's id first | books twice if a paused node files the earlier id afterwards |
+| | **`cover_version`, with a permanent default** | chosen. There is one cover so far |
+
+The first round of a finalization only reads. With a single round, an attempt in the middle of an upgrade would pin the upgraded nodes, and block their rollback.
+
+A node whose digest differs from a majority stops. Seven faulty binaries would thus stop five correct ones, so `can-stop` permits only a node with the most mismatches, and `finalize` permits none.
+
+`RuleVersion.CURRENT` was both the rule of new plans and the value that JSON omits. With a third rule version, a client would have read an older node's plans with the wrong rules. The omitted value is now fixed.
+
+## Checks
+
+The second build was this one with a cluster version 5: rule version 3 in every plan, another layout of every log entry, and longer references as its new field.
+Three secure regions with round trips of 40 ms ran the rush on a busy machine, with only the fast compiler.
+Each run upgraded, rolled back, upgraded, finalized, and then returned an old and an empty disk, first under the old binary. There was one run of each kind, and no malformed message.
+
+| run | operations | without an answer | plans' p99 | slowest plan | `verify` |
+|---|---|---|---|---|---|
+| 3,000/s on 11 cores | 360,000 | 0 | 73 ms | 243 ms | stopped by a time limit |
+| 200/s on 3 cores; all nodes killed once pinned, and the old binary tried on each | 32,000 | 0 | 13 s | 15 s | passed |
+
+## What failed
+
+- In the first run the transport still sent a constant version in its preamble. Upgrades, rollbacks and the finalization passed, because their connections were older. The first node that restarted afterwards
+  could not rejoin, which only the test's old disk showed.
+- A large dry run encoded its slices as new plans, which would have judged them by the default rules. Found by reading.
+
+## Limits
+
+- A connection is checked only when it opens. An old binary that gets a new disk between its pin and the commit stays connected until it sees the change or polls a peer. It cannot misread new bytes, because each has a version, flag or tag.
+- An old binary on a disk from before the pin opens that disk before it hears of the finalization. It receives nothing.
+- A finalization needs every node. Remove a region that is gone for good first.
+- The simulator runs one build, so it does not test versions.

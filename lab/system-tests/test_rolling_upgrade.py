@@ -1,0 +1,185 @@
+"""Upgrades one node at a time, from $PREVIOUS_SKYWAY, whose latest cluster version is one lower, to $SKYWAY."""
+
+import json
+import os
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from cluster_harness import CURRENT_LAUNCHER, Cluster, Json, create_flight, create_plan, poll_until, require, wait_until
+
+PREVIOUS_LAUNCHER = Path(os.environ.get("PREVIOUS_SKYWAY", "")).resolve()
+LOAD_RATE = int(os.environ.get("LOAD_RATE", "200"))
+LOAD_SECONDS = int(os.environ.get("LOAD_SECONDS", "210"))
+needs_two_builds = pytest.mark.skipif("PREVIOUS_SKYWAY" not in os.environ, reason="PREVIOUS_SKYWAY is not set")
+
+
+@pytest.fixture
+def airspace(tmp_path: Path) -> Json:
+    """Returns the airspace of the workload `rush`."""
+    options = ["--rate=100", "--seconds=1", f"--output={tmp_path / 'workload'}"]
+    subprocess.run([CURRENT_LAUNCHER, "bench", "generate", *options], check=True)
+    return json.loads((tmp_path / "workload/airspace.json").read_text())
+
+
+def read_versions(cluster: Cluster, field: str) -> set[int]:
+    return {cluster.require_answer("/v1/status", node=name)["cluster_version"][field] for name in cluster.names}
+
+
+def get_version_file(cluster: Cluster, name: str) -> Path:
+    return cluster.get_data_directory(name) / "cluster-version"
+
+
+def write_pin(cluster: Cluster, name: str, active_version: int) -> None:
+    """Writes what a finalization leaves if its node crashes before it files the change."""
+    fields = f"active={active_version} pinned={active_version + 1} base_version=0"
+    checksum = 0xFFFFFFFF
+    for byte in fields.encode():
+        checksum ^= byte
+        for _ in range(8):
+            checksum = checksum >> 1 ^ 0x82F63B78 * (checksum & 1)
+    signed_checksum = int.from_bytes((checksum ^ 0xFFFFFFFF).to_bytes(4, "big"), "big", signed=True)
+    get_version_file(cluster, name).write_text(f"{fields} checksum={signed_checksum}\n")
+
+
+def read_files(directory: Path) -> dict[Path, tuple[int, int]]:
+    return {path: (path.stat().st_size, path.stat().st_mtime_ns) for path in directory.rglob("*")}
+
+
+def check_messages_and_digests(cluster: Cluster) -> None:
+    for name in cluster.names:
+        metrics = cluster.read_metrics(name)
+        assert metrics["skyway_malformed_messages_total"] == 0
+        assert metrics["skyway_differing_nodes"] == 0
+
+
+def start_nodes(cluster: Cluster, launcher: Path, *names: str) -> None:
+    cluster.launcher = launcher
+    cluster.launch_nodes(*names)
+    assert cluster.poll_until_healthy(*names, timeout_seconds=60)
+
+
+def restart_nodes_in_turn(cluster: Cluster, launcher: Path, names: list[str]) -> None:
+    for name in names:
+        arguments = ["cluster", "can-stop", name]
+        assert poll_until(lambda arguments=arguments: cluster.run_command(*arguments, check=False).exit_code == 0, 30)
+        check_messages_and_digests(cluster)
+        cluster.terminate_nodes(name)
+        start_nodes(cluster, launcher, name)
+
+
+def check_start_fails(cluster: Cluster, launcher: Path, name: str, version: int) -> None:
+    cluster.launcher = launcher
+    cluster.launch_nodes(name)
+    result = cluster.processes.pop(name).wait_for_result(60, check=False)
+    assert result.exit_code == 1
+    assert f"needs cluster version {version}" in result.output
+
+
+def kill_nodes_during_finalization(cluster: Cluster, version: int) -> None:
+    files = [get_version_file(cluster, name) for name in cluster.names]
+    command = cluster.start_command("cluster", "finalize")
+    wait_until(
+        lambda: all(file.exists() and f"pinned={version}" in file.read_text() for file in files),
+        60,
+        "all nodes are pinned",
+        0.001,
+    )
+    command.kill()
+    cluster.kill_nodes()
+
+
+@needs_two_builds
+@pytest.mark.slow
+@pytest.mark.parametrize("kills_nodes", [False, True])
+def test_upgrade_rollback_and_finalization_fail_no_plan(kills_nodes: bool, airspace: Json) -> None:
+    with Cluster(launcher=PREVIOUS_LAUNCHER, airspace=airspace, is_secure=True, round_trip_ms=40) as cluster:
+        (old_version,) = read_versions(cluster, "active")
+        new_version = old_version + 1
+        _, old_disk_node, empty_disk_node = cluster.names
+        old_disk, history = cluster.directory / "old-disk", cluster.directory / "history"
+        options = [f"--rate={LOAD_RATE}", f"--seconds={LOAD_SECONDS}", f"--history={history}", "--http2"]
+        load = cluster.start_command("bench", "run", *options, f"--timeout-ms={90_000 if kills_nodes else 10_000}")
+        wait_until(lambda: cluster.require_answer("/v1/state")["admitted"] > 0, 60, "the load has started")
+        cluster.terminate_nodes(old_disk_node)
+        shutil.copytree(cluster.get_data_directory(old_disk_node), old_disk)
+        start_nodes(cluster, CURRENT_LAUNCHER, old_disk_node)
+
+        refusal = cluster.run_command("cluster", "finalize", check=False)
+        assert refusal.exit_code == 1
+        assert "upgrade it first" in refusal.output
+        restart_nodes_in_turn(cluster, CURRENT_LAUNCHER, [name for name in cluster.names if name != old_disk_node])
+        restart_nodes_in_turn(cluster, PREVIOUS_LAUNCHER, cluster.names)
+        restart_nodes_in_turn(cluster, CURRENT_LAUNCHER, cluster.names)
+        assert read_versions(cluster, "pinned") == {old_version}
+        assert f"{old_version}, supports {new_version}" in cluster.run_command("cluster", "status").stdout
+
+        if kills_nodes:
+            kill_nodes_during_finalization(cluster, new_version)
+            files = read_files(cluster.data_root)
+            for name in cluster.names:
+                check_start_fails(cluster, PREVIOUS_LAUNCHER, name, new_version)
+            assert read_files(cluster.data_root) == files
+            start_nodes(cluster, CURRENT_LAUNCHER)
+        assert cluster.run_command("cluster", "finalize", check=False).exit_code == 0
+        assert poll_until(lambda: read_versions(cluster, "active") == {new_version}, 5)
+        check_messages_and_digests(cluster)
+
+        for name in (old_disk_node, empty_disk_node):
+            cluster.terminate_nodes(name)
+            cluster.erase_disk(name)
+            if name == old_disk_node:
+                shutil.copytree(old_disk, cluster.get_data_directory(name))
+            check_start_fails(cluster, PREVIOUS_LAUNCHER, name, new_version)
+            start_nodes(cluster, CURRENT_LAUNCHER, name)
+        assert read_versions(cluster, "active") == {new_version}
+
+        require(load.poll() is None, f"the load has ended before the upgrade; raise LOAD_SECONDS from {LOAD_SECONDS}")
+        result = load.wait_for_result(LOAD_SECONDS + 120, check=False)
+        print(result.stdout)
+        assert result.exit_code == 0
+        check_messages_and_digests(cluster)
+        verification = cluster.run_command("verify", history, check=False)
+        print(verification.output)
+        assert verification.exit_code == 0
+
+
+@needs_two_builds
+def test_abort_permits_a_rollback() -> None:
+    with Cluster(launcher=PREVIOUS_LAUNCHER) as cluster:
+        (version,) = read_versions(cluster, "active")
+        cluster.terminate_nodes()
+        for name in cluster.names:
+            write_pin(cluster, name, version)
+        start_nodes(cluster, CURRENT_LAUNCHER)
+        assert read_versions(cluster, "pinned") == {version + 1}
+        plan_id = cluster.submit_plan(create_flight("flight", cluster.get_time() + 3600))["id"]
+
+        assert cluster.run_command("cluster", "finalize", "--abort", check=False).exit_code == 0
+
+        assert read_versions(cluster, "pinned") == {version}
+        change = {"base_version": 0, "cluster_version": {"number": version + 1}}
+        assert cluster.submit_plan(create_plan("authority", "delayed", change=change), None)["status"] == "excluded"
+        restart_nodes_in_turn(cluster, PREVIOUS_LAUNCHER, cluster.names)
+        assert cluster.read_plan(plan_id)["active"]
+
+
+def test_release_refuses_a_later_cluster_version() -> None:
+    with Cluster() as cluster:
+        (version,) = read_versions(cluster, "active")
+        assert "unchanged" in cluster.run_command("cluster", "finalize").stdout
+
+        change = {"base_version": 0, "cluster_version": {"number": version + 1}}
+        status, body = cluster.send_request("/v1/plans", create_plan("authority", "premature", change=change))
+
+        assert status == 400
+        assert "upgrade it first" in body["error"]["message"]
+        assert read_versions(cluster, "pinned") == {version}
+        name = cluster.names[0]
+        cluster.terminate_nodes(name)
+        write_pin(cluster, name, version)
+        files = read_files(cluster.get_data_directory(name))
+        check_start_fails(cluster, CURRENT_LAUNCHER, name, version + 1)
+        assert read_files(cluster.get_data_directory(name)) == files

@@ -29,6 +29,10 @@
     </dependency>
     <dependency>
       <groupId>com.nightjar.skyway</groupId>
+      <artifactId>skyway-membership</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.nightjar.skyway</groupId>
       <artifactId>skyway-storage</artifactId>
     </dependency>
     <dependency>

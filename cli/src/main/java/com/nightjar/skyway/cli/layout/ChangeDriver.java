@@ -1,10 +1,10 @@
 package com.nightjar.skyway.cli.layout;
 
-import com.nightjar.skyway.api.ClusterLayouts;
-import com.nightjar.skyway.api.Layout;
-import com.nightjar.skyway.api.LayoutChange;
+import com.nightjar.skyway.membership.ClusterLayouts;
+import com.nightjar.skyway.membership.Layout;
+import com.nightjar.skyway.membership.LayoutChange;
 import com.nightjar.skyway.api.LayoutProgress;
-import com.nightjar.skyway.api.LayoutProgress.Stage;
+import com.nightjar.skyway.membership.Stage;
 import com.nightjar.skyway.api.LayoutStep;
 import com.nightjar.skyway.api.RecoveryAnswer;
 import com.nightjar.skyway.model.RequestException;

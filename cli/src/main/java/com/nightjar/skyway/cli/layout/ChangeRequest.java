@@ -1,12 +1,12 @@
 package com.nightjar.skyway.cli.layout;
 
 import com.nightjar.skyway.api.AnswerJson;
-import com.nightjar.skyway.api.ClusterLayouts;
-import com.nightjar.skyway.api.CorridorAdditions;
+import com.nightjar.skyway.membership.ClusterLayouts;
+import com.nightjar.skyway.membership.CorridorAdditions;
 import com.nightjar.skyway.api.JsonInput;
 import com.nightjar.skyway.api.JsonRecords;
-import com.nightjar.skyway.api.Layout;
-import com.nightjar.skyway.api.LayoutChange;
+import com.nightjar.skyway.membership.Layout;
+import com.nightjar.skyway.membership.LayoutChange;
 import com.nightjar.skyway.api.LayoutStep;
 import com.nightjar.skyway.api.TopologyJson;
 import com.nightjar.skyway.cli.ConnectionOptions;

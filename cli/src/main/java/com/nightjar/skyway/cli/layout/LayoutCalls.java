@@ -2,7 +2,7 @@ package com.nightjar.skyway.cli.layout;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.nightjar.skyway.api.AnswerJson;
-import com.nightjar.skyway.api.ClusterLayouts;
+import com.nightjar.skyway.membership.ClusterLayouts;
 import com.nightjar.skyway.api.ConfigurationAnswer;
 import com.nightjar.skyway.api.LayoutProgress;
 import com.nightjar.skyway.api.LayoutStep;

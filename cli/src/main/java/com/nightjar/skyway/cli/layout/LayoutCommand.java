@@ -1,6 +1,6 @@
 package com.nightjar.skyway.cli.layout;
 
-import com.nightjar.skyway.api.ClusterLayouts;
+import com.nightjar.skyway.membership.ClusterLayouts;
 import com.nightjar.skyway.cli.ConnectionOptions;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.RequestException;

@@ -1,5 +1,7 @@
 package com.nightjar.skyway.replica;
 
+import com.nightjar.skyway.api.LayoutProgress;
+import com.nightjar.skyway.membership.Stage;
 import com.nightjar.skyway.model.Positions;
 import org.jspecify.annotations.Nullable;
 
@@ -47,4 +49,14 @@ public record GenerationStatus(
   public boolean hasKnownEnd() {
     return endPosition != UNKNOWN_POSITION;
   }
+
+  public Stage getStage() {
+return switch (phase) {
+      case COPYING, ABANDONED -> LayoutProgress.Stage.COPYING;
+      case FOLLOWING -> LayoutProgress.Stage.FOLLOWING;
+      // A known end says nothing of the stores.
+      case STARTING, STARTED, ENDING, ENDED -> LayoutProgress.Stage.STARTING;
+      case ACTIVE -> LayoutProgress.Stage.ACTIVE;
+    };
+}
 }

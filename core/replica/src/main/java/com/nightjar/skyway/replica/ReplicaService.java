@@ -1,5 +1,10 @@
 package com.nightjar.skyway.replica;
 
+import com.nightjar.skyway.membership.Observation;
+import com.nightjar.skyway.membership.Stage;
+import com.nightjar.skyway.replication.ReplicationStatus;
+import java.util.Map;
+import java.util.UUID;
 import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.replication.OperatorStatement;
@@ -68,4 +73,10 @@ public interface ReplicaService {
 
   /** Returns the node's current knowledge of its generation. */
   GenerationStatus getGenerationStatus();
+
+  /** Returns the input of the node's layout logic. */
+  default Observation createObservation(long nowNanos, Map<UUID, Stage> stagesByLayout) {
+    ReplicationStatus status = getStatus().replication();
+    return new Observation(nowNanos, getConfigurationThrough(), getConfiguration(), stagesByLayout, status.isVoting(), status.hasMajority(), getGenerationStatus().hasKnownEnd());
+  }
 }

@@ -3,7 +3,7 @@ package com.nightjar.skyway.lab;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.nightjar.skyway.api.ClusterLayouts;
+import com.nightjar.skyway.membership.ClusterLayouts;
 import com.nightjar.skyway.api.LayoutStep;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.RecoveryAnswer;

@@ -1,5 +1,8 @@
 package com.nightjar.skyway.simulator;
 
+import com.nightjar.skyway.membership.ClusterLayouts;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.model.ConfigurationEdit;
@@ -18,7 +21,7 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.IntStream;
 
-/** Carries out one layout change, with the steps of the server and its command. */
+/** Takes the steps of {@code skyway layout change}. Each machine's {@link SimulatedLayoutManager} decides the rest. */
 final class LayoutChange {
   private static final long POLL_INTERVAL_MICROS = 200_000;
 
@@ -37,7 +40,9 @@ final class LayoutChange {
   private final long archivedThrough;
   private Decision decision = Decision.HAND_OVER;
   private final List<SimulatedNode> unmarkedNodes;
-  private boolean isReady;
+  private final List<SimulatedLayoutManager> managers = new ArrayList<>();
+private @Nullable ClusterLayouts outcome;
+private boolean isReady;
   private boolean isAnnounced;
   private boolean isFinished;
 
@@ -70,6 +75,12 @@ final class LayoutChange {
     unmarkedNodes = new ArrayList<>(successor.getNodes());
     unmarkedNodes.removeIf(node -> !newMachines.contains(node.getMachine()));
     newMachines.forEach(SimulatedMachine::startMachine);
+    ClusterLayouts layouts = new ClusterLayouts(new UUID(0, 0), predecessor.createLayout(), successor.createLayout(), Set.of());
+    for (SimulatedMachine machine : cluster.getMachines()) {
+      if (!machine.getNodes().isEmpty()) {
+        managers.add(new SimulatedLayoutManager(cluster, machine, layouts, managers, this::recordOutcome));
+      }
+    }
     cluster.getLoop().scheduleTask(0, this::runNextStep);
   }
 
@@ -104,21 +115,27 @@ final class LayoutChange {
     return isReady && isAnnounced;
   }
 
-  /** Returns whether one of the two generations is deleted. */
+  /** Keeps both generations running, whatever the outcome is. */
+  void stopManagers() {
+    managers.forEach(SimulatedLayoutManager::stopManager);
+  }
+
+  /** Returns whether one of the two generations is deleted on all machines. */
   boolean isFinished() {
     return isFinished;
   }
 
   private void runNextStep() {
     isReady |= hasMajorities(GenerationStatus.Phase.FOLLOWING);
-    if (hasMajorities(GenerationStatus.Phase.ACTIVE)) {
-      deleteGeneration(predecessor);
-      cluster.setGeneration(successor);
-      return;
-    }
-    if (LayoutEdit.isArchiveOutdated(
-        findLatestConfiguration(), predecessor.getId(), archivedThrough)) {
-      deleteGeneration(successor);
+    if (outcome instanceof ClusterLayouts layouts) {
+      isFinished = managers.stream().noneMatch(SimulatedLayoutManager::isPending);
+      if (isFinished) {
+        stopManagers();
+// A stopped machine finds the outcome in its cluster directory.
+managers.forEach(manager -> manager.retainReplicas(layouts.listLayouts()));
+      } else {
+        cluster.getLoop().scheduleTask(POLL_INTERVAL_MICROS, this::runNextStep);
+      }
       return;
     }
     if (!isReady && markNewNodes()) {
@@ -131,12 +148,10 @@ final class LayoutChange {
     if (isReady() && (decision == Decision.HAND_OVER || decision == Decision.BOTH)) {
       submitEdit(/* isAbandonment= */ false);
     }
-    if (!isFinished && (decision == Decision.ABANDON || (isReady() && decision == Decision.BOTH))) {
+    if (decision == Decision.ABANDON || (isReady() && decision == Decision.BOTH)) {
       submitEdit(/* isAbandonment= */ true);
     }
-    if (!isFinished) {
-      cluster.getLoop().scheduleTask(POLL_INTERVAL_MICROS, this::runNextStep);
-    }
+    cluster.getLoop().scheduleTask(POLL_INTERVAL_MICROS, this::runNextStep);
   }
 
   /** Returns whether all new machines have answered and know that their disks are unused. */
@@ -180,11 +195,14 @@ final class LayoutChange {
     }
     Configuration configuration = process.getRegistry().getConfiguration();
     if (LayoutEdit.isAbandoned(configuration, predecessor.getId(), successor.getId())) {
-      deleteGeneration(successor);
-    } else if (decision == Decision.BOTH
+      return;
+}
+if (decision == Decision.BOTH
         || LayoutEdit.findHandover(configuration, predecessor.getId()) == null) {
       LayoutEdit edit = new LayoutEdit(predecessor.getId(), successor.getId(), isAbandonment);
-      submitChange(node, configuration, edit);
+      if (isAbandonment || managers.stream().anyMatch(manager -> manager.getMachine().equals(node.getMachine()) && manager.acceptsHandover(configuration.getVersion(), edit))) {
+        submitChange(node, configuration, edit);
+      }
     }
   }
 
@@ -219,8 +237,20 @@ final class LayoutChange {
                 > topology.regions().size() / 2);
   }
 
-  private void deleteGeneration(SimulatedGeneration generation) {
-    generation.getNodes().forEach(node -> node.getMachine().removeNode(node));
-    isFinished = true;
+  private void recordOutcome(ClusterLayouts layouts) {
+    if (layouts.successor() != null) {
+ return;
+}
+ if (outcome == null) {
+      outcome = layouts;
+      if (layouts.current().id().toString().equals(successor.getId())) {
+        predecessor.markDeleted();
+        cluster.setGeneration(successor);
+      } else {
+        successor.markDeleted();
+      }
+    } else if (!outcome.current().id().equals(layouts.current().id())) {
+      throw new IllegalStateException("one node has completed the layout change, and another has abandoned it");
+    }
   }
 }

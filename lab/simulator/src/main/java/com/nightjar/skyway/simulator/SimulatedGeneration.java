@@ -1,5 +1,7 @@
 package com.nightjar.skyway.simulator;
 
+import com.nightjar.skyway.membership.Layout;
+import java.util.UUID;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.replica.Generation;
 import com.nightjar.skyway.replica.MessageCategory;
@@ -18,6 +20,7 @@ final class SimulatedGeneration {
   private final DurabilityChecker durability;
   private final SimulatedLinks links;
   private final List<SimulatedNode> nodes = new ArrayList<>();
+private boolean isDeleted;
 
   /** {@code machines} are in the order of the node indexes. */
   SimulatedGeneration(
@@ -54,6 +57,34 @@ final class SimulatedGeneration {
 
   Topology getTopology() {
     return topology;
+  }
+
+  /** Returns the layout with the machines' names, which a change of their shard does not alter. */
+  Layout createLayout() {
+    List<Topology.Node> members = new ArrayList<>();
+    for (Topology.Node node : topology.nodes()) {
+      members.add(new Topology.Node(nodes.get(members.size()).getMachine().getName(), node.region(), node.shard(), node.host(), node.peerPort(), node.apiPort(), 0));
+    }
+    return new Layout(
+        cluster.getGenerations().indexOf(this),
+        UUID.fromString(identity.id()),
+        identity.predecessorId() == null ? null : UUID.fromString(identity.predecessorId()),
+        null,
+        identity.gatewayNodes(),
+        new Topology(topology.regions(), members),
+        airspace.getShardMap(),
+        airspace.getAirspace(),
+        identity.archivedThrough(),
+        null);
+  }
+
+  /** Records that some machine has deleted this generation. The others follow when they hear of it. */
+  void markDeleted() {
+    isDeleted = true;
+  }
+
+  boolean isDeleted() {
+    return isDeleted;
   }
 
   DurabilityChecker getDurability() {

@@ -33,7 +33,11 @@ final class SimulatedMachine {
     return index;
   }
 
-  /** Returns a number that, unlike a topology's region index, no layout change alters. */
+  String getName() {
+return "machine-" + index;
+}
+
+/** Returns a number that, unlike a topology's region index, no layout change alters. */
   int getRegion() {
     return region;
   }

@@ -2,8 +2,8 @@ package com.nightjar.skyway.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.nightjar.skyway.api.ClusterLayouts;
-import com.nightjar.skyway.api.Layout;
+import com.nightjar.skyway.membership.ClusterLayouts;
+import com.nightjar.skyway.membership.Layout;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
 import com.nightjar.skyway.server.maintenance.BackupFile;

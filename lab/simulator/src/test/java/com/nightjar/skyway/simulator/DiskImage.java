@@ -1,8 +1,7 @@
 package com.nightjar.skyway.simulator;
 
-import com.nightjar.skyway.api.ClusterAnswer;
-import com.nightjar.skyway.api.ClusterLayouts;
-import com.nightjar.skyway.api.Layout;
+import com.nightjar.skyway.membership.ClusterLayouts;
+import com.nightjar.skyway.membership.Layout;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.PlanRecord;
 import com.nightjar.skyway.model.Positions;
@@ -92,7 +91,7 @@ record DiskImage(
         predecessor == null ? null : predecessor.id(),
         predecessor == null
             ? null
-            : ClusterAnswer.resolveSessionKey(predecessor.sessionKey(), predecessor.topology()),
+            : Layout.resolveSessionKey(predecessor.sessionKey(), predecessor.topology()),
         generation.getIdentity().gatewayNodes(),
         new Topology(topology.regions(), nodes),
         generation.getAirspace().getShardMap(),

@@ -415,8 +415,9 @@ final class LayoutScheduleTest {
   void handoverAfterAbandonmentHasNoEffect() {
     ScriptedCluster script = new ScriptedCluster(3, 1);
     LayoutChange change = prepareChange(script, 3, 2);
-    SimulatedNode node = script.getNode(0, 0);
-    for (int version = 1; version < 3; version++) {
+    change.stopManagers();
+SimulatedNode node = script.getNode(0, 0);
+for (int version = 1; version < 3; version++) {
       LayoutEdit edit =
           new LayoutEdit(node.getGeneration().getId(), change.getSuccessor().getId(), version == 1);
       assertThat(

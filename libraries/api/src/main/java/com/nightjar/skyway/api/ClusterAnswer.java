@@ -1,11 +1,11 @@
 package com.nightjar.skyway.api;
 
+import com.nightjar.skyway.membership.Layout;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Topology;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -62,24 +62,9 @@ public record ClusterAnswer(
 
   /** Returns the key under which a client stores its session with this cluster. */
   public UUID resolveSessionKey() {
-    return resolveSessionKey(sessionKey, topology);
+    return Layout.resolveSessionKey(sessionKey, topology);
   }
 
-  /**
-   * A derived key leaves out the addresses of all nodes but one, which tells test clusters apart.
-   */
-  public static UUID resolveSessionKey(@Nullable UUID inheritedKey, Topology topology) {
-    if (inheritedKey != null) {
-      return inheritedKey;
-    }
-    Topology.Node node = topology.nodes().getFirst();
-    String identity =
-        topology.regions().stream().map(Topology.Region::name).toList()
-            + node.host()
-            + ":"
-            + node.apiPort();
-    return UUID.nameUUIDFromBytes(identity.getBytes(StandardCharsets.UTF_8));
-  }
 
   /** Omits the partitions of a single shard, which do not affect routing. */
   public ClusterAnswer {

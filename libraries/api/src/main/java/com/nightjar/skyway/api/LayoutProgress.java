@@ -1,5 +1,7 @@
 package com.nightjar.skyway.api;
 
+import com.nightjar.skyway.membership.ClusterLayouts;
+import com.nightjar.skyway.membership.Stage;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
@@ -25,16 +27,6 @@ public record LayoutProgress(
   /** What the serving generation occupies, and what is left beside all generations. */
   public record Usage(long indexBytes, long freeMemoryBytes, long storeBytes, long freeDiskBytes) {}
 
-  /** The stages of a successor's replica, in order. */
-  public enum Stage {
-    COPYING,
-    /** It votes and has caught up, so it is ready for the handover. */
-    FOLLOWING,
-    /** It knows the switch position. */
-    STARTING,
-    /** Its stores are synced through the switch position. */
-    ACTIVE
-  }
 
   /** {@code copiedThrough} is the time of the position through which it has the plans. */
   public record Replica(Stage stage, Instant copiedThrough, RecoveryAnswer recovery) {}

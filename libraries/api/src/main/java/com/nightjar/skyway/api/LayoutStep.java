@@ -1,5 +1,6 @@
 package com.nightjar.skyway.api;
 
+import com.nightjar.skyway.membership.LayoutChange;
 import com.nightjar.skyway.model.RequestException;
 import java.io.IOException;
 import java.util.Objects;

@@ -1,6 +1,6 @@
 package com.nightjar.skyway.server.admin;
 
-import com.nightjar.skyway.api.Layout;
+import com.nightjar.skyway.membership.Layout;
 import com.nightjar.skyway.api.RecoveryAnswer;
 import com.nightjar.skyway.api.RecoveryStatement;
 import com.nightjar.skyway.model.Positions;

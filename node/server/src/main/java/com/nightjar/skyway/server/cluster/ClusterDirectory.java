@@ -2,10 +2,9 @@ package com.nightjar.skyway.server.cluster;
 
 import com.nightjar.skyway.model.ClusterVersion;
 import com.nightjar.skyway.api.AirspaceJson;
-import com.nightjar.skyway.api.ClusterAnswer;
-import com.nightjar.skyway.api.ClusterLayouts;
+import com.nightjar.skyway.membership.ClusterLayouts;
 import com.nightjar.skyway.api.JsonOutput;
-import com.nightjar.skyway.api.Layout;
+import com.nightjar.skyway.membership.Layout;
 import com.nightjar.skyway.api.ShardMapJson;
 import com.nightjar.skyway.api.TopologyJson;
 import com.nightjar.skyway.model.Airspace;
@@ -210,7 +209,7 @@ public final class ClusterDirectory {
     UUID storedKey =
         manifest.sessionKey() != null ? manifest.sessionKey() : layouts.current().sessionKey();
     return new Lineage(
-        ClusterAnswer.resolveSessionKey(storedKey, getTopology()), getOrigin().lostRanges());
+        Layout.resolveSessionKey(storedKey, getTopology()), getOrigin().lostRanges());
   }
 
   public ClusterLayouts getLayouts() {

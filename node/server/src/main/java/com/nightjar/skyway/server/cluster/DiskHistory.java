@@ -1,7 +1,7 @@
 package com.nightjar.skyway.server.cluster;
 
 import com.nightjar.skyway.api.AnswerJson;
-import com.nightjar.skyway.api.Layout;
+import com.nightjar.skyway.membership.Layout;
 import com.nightjar.skyway.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -3,7 +3,7 @@ package com.nightjar.skyway.server.cluster;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.nightjar.skyway.api.AnswerJson;
-import com.nightjar.skyway.api.ClusterLayouts;
+import com.nightjar.skyway.membership.ClusterLayouts;
 import com.nightjar.skyway.model.MalformedDataException;
 import com.nightjar.skyway.storage.DurableFiles;
 import java.io.IOException;

@@ -2,8 +2,8 @@ package com.nightjar.skyway.server.cluster;
 
 import com.nightjar.skyway.membership.VersionState;
 import com.nightjar.skyway.model.ClusterVersion;
-import com.nightjar.skyway.api.ClusterLayouts;
-import com.nightjar.skyway.api.Layout;
+import com.nightjar.skyway.membership.ClusterLayouts;
+import com.nightjar.skyway.membership.Layout;
 import com.nightjar.skyway.storage.DataDirectory;
 import com.nightjar.skyway.storage.Directories;
 import com.nightjar.skyway.storage.DurableFiles;

@@ -1,7 +1,7 @@
 package com.nightjar.skyway.server.cluster;
 
-import com.nightjar.skyway.api.ClusterLayouts;
-import com.nightjar.skyway.api.Layout;
+import com.nightjar.skyway.membership.ClusterLayouts;
+import com.nightjar.skyway.membership.Layout;
 import java.io.IOException;
 import java.nio.file.Path;
 

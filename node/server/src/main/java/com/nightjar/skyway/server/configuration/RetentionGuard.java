@@ -1,6 +1,6 @@
 package com.nightjar.skyway.server.configuration;
 
-import com.nightjar.skyway.api.ClusterLayouts;
+import com.nightjar.skyway.membership.ClusterLayouts;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.ArchivedRange;
 import com.nightjar.skyway.model.CellSet;

@@ -2,7 +2,7 @@ package com.nightjar.skyway.server.http;
 
 import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.ClusterAnswer;
-import com.nightjar.skyway.api.Layout;
+import com.nightjar.skyway.membership.Layout;
 import com.nightjar.skyway.api.LayoutStep;
 import com.nightjar.skyway.server.cluster.Lineage;
 import com.nightjar.skyway.server.configuration.LayoutService;

@@ -141,13 +141,7 @@ final class GenerationRuntime {
   }
 
   LayoutProgress.Stage getStage() {
-    return switch (service.getGenerationStatus().phase()) {
-      case COPYING, ABANDONED -> LayoutProgress.Stage.COPYING;
-      case FOLLOWING -> LayoutProgress.Stage.FOLLOWING;
-      // A known end says nothing of the stores.
-      case STARTING, STARTED, ENDING, ENDED -> LayoutProgress.Stage.STARTING;
-      case ACTIVE -> LayoutProgress.Stage.ACTIVE;
-    };
+    return service.getGenerationStatus().getStage();
   }
 
   /** Returns the disk space of the stores, without what archives have freed. */

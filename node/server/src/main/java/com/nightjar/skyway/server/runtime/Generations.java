@@ -1,6 +1,6 @@
 package com.nightjar.skyway.server.runtime;
 
-import com.nightjar.skyway.api.Layout;
+import com.nightjar.skyway.membership.Layout;
 import com.nightjar.skyway.replica.GenerationRouter;
 import com.nightjar.skyway.replica.ReplicaService;
 import com.nightjar.skyway.server.cluster.DiskHistory;

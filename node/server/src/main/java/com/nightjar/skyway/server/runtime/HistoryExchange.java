@@ -1,8 +1,8 @@
 package com.nightjar.skyway.server.runtime;
 
 import com.nightjar.skyway.api.AnswerJson;
-import com.nightjar.skyway.api.ClusterLayouts;
-import com.nightjar.skyway.api.Layout;
+import com.nightjar.skyway.membership.ClusterLayouts;
+import com.nightjar.skyway.membership.Layout;
 import com.nightjar.skyway.model.BinaryReader;
 import com.nightjar.skyway.model.BinaryWriter;
 import com.nightjar.skyway.model.Topology;

@@ -1,8 +1,9 @@
 package com.nightjar.skyway.server.runtime;
 
+import com.nightjar.skyway.membership.StageReports;
+import com.nightjar.skyway.membership.StageReports.AgedStage;
 import com.nightjar.skyway.api.AnswerJson;
-import com.nightjar.skyway.api.ClusterLayouts;
-import com.nightjar.skyway.api.LayoutProgress.Stage;
+import com.nightjar.skyway.membership.ClusterLayouts;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.server.cluster.StartPositions;
 import com.nightjar.skyway.server.transport.LayoutDocument;
@@ -12,7 +13,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -25,16 +25,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Exchanges layouts, and the stages of a successor's replicas, with random peers. Each answer
- * includes what its sender has heard, so a report spreads in a few rounds. Thread-safe.
+ * Exchanges layouts, and the stages of a successor's replicas, with random peers. Thread-safe.
  */
 final class LayoutGossip {
-  /** A node's disk can be erased after its report, so reports expire. */
-  private static final Duration MAX_REPORT_AGE = Duration.ofSeconds(10);
-
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
 
   /** {@code reports} concern the successor in {@code layouts}, and are keyed by node name. */
@@ -47,10 +42,6 @@ final class LayoutGossip {
       int storedGeneration,
 int clusterVersion) {}
 
-  private record AgedStage(Stage stage, long ageNanos) {}
-
-  private record Report(UUID successorId, Stage stage, long timeNanos) {}
-
   private final PeerListener listener;
   private final String nodeName;
   private final IntSupplier storedGeneration;
@@ -59,7 +50,7 @@ int clusterVersion) {}
   private final ClusterFence fence;
 private final VersionManager versions;
   private final Supplier<ClusterLayouts> ownLayouts;
-  private final Map<String, Report> reportsByNode = new ConcurrentHashMap<>();
+  private final StageReports reports;
   private final Set<String> polledAbsentNames = ConcurrentHashMap.newKeySet();
   private final Set<String> answeredNames = ConcurrentHashMap.newKeySet();
 
@@ -70,7 +61,8 @@ private final VersionManager versions;
       IntSupplier storedGeneration,
       StartedShards startedShards,
       RestoredStart restoredStart,
-      ClusterFence fence, VersionManager versions) {
+      ClusterFence fence, VersionManager versions, StageReports reports) {
+this.reports = reports;
 this.versions = versions;
     this.fence = fence;
     this.restoredStart = restoredStart;
@@ -151,33 +143,11 @@ this.versions = versions;
     return new PeerAddress(node.name(), node.host(), node.peerPort(), 0);
   }
 
-  void reportOwnStage(UUID successorId, Stage stage) {
-    reportsByNode.put(nodeName, new Report(successorId, stage, System.nanoTime()));
-  }
-
-  /** Returns the nodes whose replica of {@code successorId} has recently reached {@code stage}. */
-  Set<String> listNodes(UUID successorId, Stage stage) {
-    Map<String, AgedStage> reports = listReports(successorId);
-    reports.values().removeIf(report -> report.stage().compareTo(stage) < 0);
-    return reports.keySet();
-  }
-
-  private Map<String, AgedStage> listReports(@Nullable UUID successorId) {
-    Map<String, AgedStage> reports = new HashMap<>();
-    reportsByNode.forEach((name, report) -> {
-      long ageNanos = System.nanoTime() - report.timeNanos();
-      if (report.successorId().equals(successorId) && ageNanos < MAX_REPORT_AGE.toNanos()) {
-        reports.put(name, new AgedStage(report.stage(), ageNanos));
-      }
-    });
-    return reports;
-  }
-
   private Summary createSummary() {
     ClusterLayouts.Summary layouts = ownLayouts.get().createSummary();
     return new Summary(
         layouts,
-        listReports(layouts.successorId()),
+        reports.listReports(layouts.successorId(), System.nanoTime()),
         startedShards.listShards(),
         restoredStart.getPositions(),
         fence.listEndedClusters(), storedGeneration.getAsInt(), versions.getState().active());
@@ -214,20 +184,11 @@ restoredStart.addPositions(summary.startPositions());
       }
       UUID successorId = own.successorId();
       if (successorId != null && successorId.equals(summary.layouts().successorId())) {
-        summary
-            .reports()
-            .forEach((name, report) ->
-                mergeReport(
-                    name, new Report(successorId, report.stage(), startNanos - report.ageNanos())));
-      }
+        reports.mergeReports(successorId, summary.reports(), startNanos);
+}
     } catch (IOException | CompletionException _) {
       // The transports log unreachable peers, and the next round asks others.
     }
-  }
-
-  private void mergeReport(String name, Report report) {
-    reportsByNode.merge(
-        name, report, (known, _) -> report.timeNanos() - known.timeNanos() > 0 ? report : known);
   }
 
   private <T> T queryPeer(PeerAddress peer, LayoutDocument kind, Class<T> type) throws IOException {

@@ -1,15 +1,18 @@
 package com.nightjar.skyway.server.runtime;
 
+import com.nightjar.skyway.membership.HandoverCheck;
+import com.nightjar.skyway.membership.LayoutAction;
+import com.nightjar.skyway.membership.LayoutStateMachine;
+import com.nightjar.skyway.membership.Observation;
+import com.nightjar.skyway.membership.StageReports;
+import com.nightjar.skyway.membership.LayoutChange;
 import com.nightjar.skyway.model.ClusterVersion;
 import com.nightjar.skyway.api.AnswerJson;
-import com.nightjar.skyway.api.ClusterLayouts;
-import com.nightjar.skyway.api.Layout;
-import com.nightjar.skyway.api.LayoutProgress.Stage;
-import com.nightjar.skyway.model.Configuration;
+import com.nightjar.skyway.membership.ClusterLayouts;
+import com.nightjar.skyway.membership.Layout;
 import com.nightjar.skyway.model.LayoutEdit;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Topology;
-import com.nightjar.skyway.replication.ReplicationStatus;
 import com.nightjar.skyway.server.cluster.Lineage;
 import com.nightjar.skyway.server.cluster.NodeDirectory;
 import com.nightjar.skyway.server.cluster.NodeLayoutCopy;
@@ -24,7 +27,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -33,18 +35,15 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a node's layouts up to date, and its replicas in step with them. It stores a change before
- * it starts or deletes a replica. See journal/successor-groups.md.
+ * Connects a {@link LayoutStateMachine} to the node's files, replicas and peers, and guards the first start of a
+ * group.
  */
 final class LayoutManager {
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
-  private static final int POLLED_PEER_COUNT = 2;
-  private static final int DISCOVERY_PEER_COUNT = 32;
+  private static final int START_POLL_PEER_COUNT = 2;
+private static final int DISCOVERY_PEER_COUNT = 32;
   private static final Duration DISCOVERY_TIMEOUT = Duration.ofSeconds(3);
 
   /** Several times the interval at which the members of a group connect to each other. */
@@ -52,12 +51,6 @@ final class LayoutManager {
 
   /** A connection proves nothing before it is authenticated, so it delays a start only so long. */
   private static final Duration MAX_OFFER_WAIT = Duration.ofSeconds(30);
-
-  private static final Pattern LAYOUT_ID =
-      Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
-
-  /** How long the predecessor is kept for a minority that answers, but still copies from it. */
-  private static final Duration MINORITY_TIMEOUT = Duration.ofSeconds(30);
 
   /** Work on the manager's thread. */
   interface Task {
@@ -75,7 +68,9 @@ final class LayoutManager {
   private final StartedShards startedShards;
   private final RestoredStart restoredStart;
   private final StoredHistory storedHistory;
-  private final LayoutGossip gossip;
+  private final StageReports reports = new StageReports();
+private final LayoutStateMachine stateMachine;
+private final LayoutGossip gossip;
 private final VersionManager versions;
   private final Generations generations;
   private final AtomicBoolean isPollRequested = new AtomicBoolean(true);
@@ -87,12 +82,6 @@ private final VersionManager versions;
   private boolean mayDeleteData;
   private boolean isFirstStartBlocked;
   private OptionalLong lastBlockedNanos = OptionalLong.empty();
-
-  /** The data of all generations below this one is deleted. */
-  private int oldestStoredGeneration;
-
-  private @Nullable UUID drainingSuccessorId;
-  private long lastIncompleteNanos = System.nanoTime();
 
   /** Finds the node's layouts, and loads their replicas. */
   LayoutManager(
@@ -124,7 +113,7 @@ ClusterFence fence = new ClusterFence(settings, failure);
             this::getLayouts,
             this::findStoredGeneration,
             startedShards,
-            restoredStart, fence, versions);
+            restoredStart, fence, versions, reports);
     listener.setUnknownTransportListener(this::handleUnknownTransport);
     listener.setOfferReceiver(this::receiveOffer);
     if (!directory.isInitialized() || versions.getState().active() < ClusterVersion.OLDEST.getNumber()) {
@@ -136,7 +125,8 @@ versions.requireSupportedVersion();
     if (layouts.hasChanged()) {
       storeLayouts(layouts);
     }
-    HistoryExchange historyExchange =
+    stateMachine = new LayoutStateMachine(settings.nodeName(), layouts, reports, System.nanoTime());
+HistoryExchange historyExchange =
         new HistoryExchange(listener, settings.nodeName(), this::getLayouts);
     generations =
         new Generations(
@@ -258,13 +248,13 @@ Generations getGenerations() {
         thread.scheduleWithFixedDelay(
             () -> runGuarded(this::checkLayouts),
             0,
-            POLL_INTERVAL.toMillis(),
+            LayoutStateMachine.TICK_INTERVAL.toMillis(),
             TimeUnit.MILLISECONDS);
   }
 
-  /** Returns whether a majority of each group of {@code successor} has reached {@code stage}. */
-  boolean hasMajorities(Layout successor, Stage stage) {
-    return successor.hasMajorities(gossip.listNodes(successor.id(), stage));
+  /** Any thread may call it. */
+  void checkHandover(long baseVersion, LayoutEdit edit) {
+    HandoverCheck.checkHandover(baseVersion, edit, layouts, reports, createObservation());
   }
 
   /** Runs {@code task}. Any exception but a {@link RequestException} stops the node. */
@@ -272,40 +262,14 @@ Generations getGenerations() {
     return CompletableFuture.runAsync(() -> runGuarded(task), thread);
   }
 
-  /** Makes the next check close the API, for as long as {@code successorId} is the successor. */
+  /** Only a {@link Task} may call it. */
   void requestDrain(UUID successorId) {
-    drainingSuccessorId = successorId;
+    stateMachine.requestDrain(successorId);
   }
 
-  /** Stores {@code newLayouts} and acts on them. Only a {@link Task} may call it. */
-  void adoptLayouts(ClusterLayouts newLayouts) throws IOException, InterruptedException {
-    if (newLayouts.createSummary().equals(layouts.createSummary()) || isRemoved()) {
-      return;
-    }
-    storedHistory.recordLayouts(layouts, generations);
-    storeLayouts(newLayouts);
-    boolean hasSeenSwitch = layouts.successor() != null && isLeaving();
-    storedHistory.recordLayouts(newLayouts, generations);
-    layouts = newLayouts;
-    settings
-        .logger()
-        .atInfo()
-        .addKeyValue("generation", newLayouts.current().generation())
-        .addKeyValue("successor", newLayouts.findSuccessorId())
-        .log(isRemoved() ? "a layout change has removed this node" : "the layouts have changed");
-    if (isRemoved()) {
-      // Erased nodes know the layouts too, so only a stored history shows that this copy is not the
-      // last.
-      mayDeleteData =
-          hasSeenSwitch
-              && Collections.max(gossip.readStoredGenerations().values())
-                  >= newLayouts.current().generation();
-      removal.complete(newLayouts);
-    } else {
-      generations.applyLayouts(newLayouts.listNodeLayouts(settings.nodeName()));
-      directory.deleteAbandonedSuccessors(newLayouts);
-      deletePredecessors();
-    }
+  /** Only a {@link Task} may call it. */
+  void prepareSuccessor(LayoutChange change) throws IOException, InterruptedException {
+    runActions(stateMachine.prepareSuccessor(change, createObservation()));
   }
 
   /** Waits for the running task. The set of replicas does not change afterwards. */
@@ -331,17 +295,48 @@ Generations getGenerations() {
     }
   }
 
-  /** Until this node has the current generation's history, its old data may be the last copy. */
-  private void deletePredecessors() throws IOException {
-    Layout current = layouts.current();
-    if (oldestStoredGeneration < current.generation()
-        && generations
-            .findReplica(current.id())
-            .filter(replica -> replica.getStage() == Stage.ACTIVE)
-            .isPresent()) {
-      directory.deleteOtherGenerations(layouts);
-      oldestStoredGeneration = current.generation();
+  private Observation createObservation() {
+    return generations.getService().createObservation(
+        System.nanoTime(),
+        generations.listReplicas().stream().collect(Collectors.toMap(replica -> replica.getLayout().id(), GenerationRuntime::getStage)));
+  }
+
+  private void runActions(List<LayoutAction> actions) throws IOException, InterruptedException {
+    for (LayoutAction action : actions) {
+      switch (action) {
+        case LayoutAction.StoreLayouts(ClusterLayouts newLayouts) -> adoptLayouts(newLayouts);
+        case LayoutAction.RunReplicas(List<Layout> ownLayouts) -> {
+          generations.applyLayouts(ownLayouts);
+          directory.deleteAbandonedSuccessors(layouts);
+        }
+        case LayoutAction.DeletePredecessors _ -> directory.deleteOtherGenerations(layouts);
+        case LayoutAction.LeaveCluster(boolean hasSeenSwitch) -> leaveCluster(hasSeenSwitch);
+        case LayoutAction.PollPeers(int peerCount) -> {
+          var _ = gossip.pollPeers(peerCount, this::receiveLayouts);
+        }
+        case LayoutAction.SetApiOpen(boolean isOpen) -> api.setOpen(isOpen);
+      }
     }
+  }
+
+  private void adoptLayouts(ClusterLayouts newLayouts) throws IOException {
+    storedHistory.recordLayouts(layouts, generations);
+    storeLayouts(newLayouts);
+    storedHistory.recordLayouts(newLayouts, generations);
+    layouts = newLayouts;
+    boolean isRemoved = layouts.listNodeLayouts(settings.nodeName()).isEmpty();
+    settings
+        .logger()
+        .atInfo()
+        .addKeyValue("generation", newLayouts.current().generation())
+        .addKeyValue("successor", newLayouts.findSuccessorId())
+        .log(isRemoved ? "a layout change has removed this node" : "the layouts have changed");
+  }
+
+  /** Erased nodes know the layouts too, so only a stored history shows that this copy is not the last. */
+  private void leaveCluster(boolean hasSeenSwitch) {
+    mayDeleteData = hasSeenSwitch && Collections.max(gossip.readStoredGenerations().values()) >= layouts.current().generation();
+    removal.complete(layouts);
   }
 
   private void storeLayouts(ClusterLayouts newLayouts) throws IOException {
@@ -369,31 +364,17 @@ Generations getGenerations() {
     }
   }
 
-  /**
-   * A removed node keeps a valid certificate. So a member of a working group learns layouts only
-   * from the peers that it asks, unless it has never heard of a change.
-   */
   private void receiveOffer(byte[] document) {
-    ReplicationStatus status = generations.getService().getStatus().replication();
-    ClusterLayouts offered;
+ClusterLayouts offered;
     try {
       offered = AnswerJson.parseAnswer(document, ClusterLayouts.class);
     } catch (IOException error) {
       throw new UncheckedIOException(error);
     }
-    if (layouts.createSummary().isBehind(offered.createSummary())
-        && (!status.isVoting()
-            || !status.hasMajority()
-            || (!layouts.hasChanged() && offered.current().generation() > 0))) {
-      receiveLayouts(offered);
-    }
-  }
+    var _ = submitTask(() -> runActions(stateMachine.receiveOffer(offered, createObservation())));
+}
 
-  private boolean isRemoved() {
-    return layouts.listNodeLayouts(settings.nodeName()).isEmpty();
-  }
-
-  /** With an empty disk and an outdated cluster directory, only peers know the layouts. */
+/** With an empty disk and an outdated cluster directory, only peers know the layouts. */
   private ClusterLayouts discoverLayouts() {
     Queue<ClusterLayouts> answers = new ConcurrentLinkedQueue<>();
     gossip
@@ -406,19 +387,15 @@ Generations getGenerations() {
 
   private void checkLayouts() throws IOException, InterruptedException {
 versions.applyConfiguration(generations.getService().getConfiguration());
-Layout successor = layouts.successor();
-if (successor != null) {
-      checkSuccessor(successor);
-    }
-    adoptLayouts(layouts.abandonSuccessors(listAbandonedIds()));
-    for (GenerationRuntime replica : generations.listReplicas()) {
+runActions(stateMachine.handleTick(createObservation(), isPollRequested.getAndSet(false)));
+for (GenerationRuntime replica : generations.listReplicas()) {
       replica
           .listAbsentMembers()
           .forEach(member -> gossip.pollAbsentMember(member, this::receiveLayouts));
     }
     generations.recordRecoveries();
     storedHistory.recordLayouts(layouts, generations);
-    deletePredecessors();
+    
     recordOwnLaunch();
     boolean isStartUnconfirmed =
         restoredStart.storePosition(generations.getService().getStatus().replication().isVoting());
@@ -426,17 +403,9 @@ if (successor != null) {
     if (isFirstStartBlocked) {
       checkFirstStart();
     }
-    // A healthy node without a change in progress asks nobody else.
-    if (isPollRequested.getAndSet(false)
-        || isShardUnknown
-        || isStartUnconfirmed
-        || !isEveryShardKnown()
-        || successor != null
-        || generations.getService().getGenerationStatus().hasKnownEnd()
-        || !generations.getService().getStatus().replication().hasMajority()) {
-      var _ = gossip.pollPeers(POLLED_PEER_COUNT, this::receiveLayouts);
+    if (isShardUnknown || isStartUnconfirmed || !isEveryShardKnown()) {
+      var _ = gossip.pollPeers(START_POLL_PEER_COUNT, this::receiveLayouts);
     }
-    api.setOpen(!isLeaving() || isApiRequired());
   }
 
   /** Returns this node's shard, if generation 0 is current and has other shards. */
@@ -501,62 +470,8 @@ if (successor != null) {
     return startedShards.listShards().size() < layouts.current().topology().getShardCount();
   }
 
-  /** Includes successors that only their new nodes know, which learn of the abort by gossip. */
-  private Set<UUID> listAbandonedIds() {
-    return LayoutEdit.listAbandonedIds(
-            generations.getService().getConfiguration(), layouts.current().id().toString())
-        .stream()
-        .filter(LAYOUT_ID.asMatchPredicate())
-        .map(UUID::fromString)
-        .collect(Collectors.toSet());
-  }
-
   private void receiveLayouts(ClusterLayouts other) {
-    var _ = submitTask(() -> adoptLayouts(layouts.mergeLayouts(other)));
-  }
-
-  private void checkSuccessor(Layout successor) throws IOException, InterruptedException {
-    generations
-        .findReplica(successor.id())
-        .ifPresent(replica -> gossip.reportOwnStage(successor.id(), replica.getStage()));
-    Set<String> activeNodes = gossip.listNodes(successor.id(), Stage.ACTIVE);
-    Configuration configuration = generations.getService().getConfiguration();
-    String predecessorId = layouts.current().id().toString();
-    if (LayoutEdit.isAbandoned(configuration, predecessorId, successor.id().toString())
-        || LayoutEdit.isArchiveOutdated(
-            configuration, predecessorId, successor.archivedThrough())) {
-      adoptLayouts(layouts.abandonSuccessors(Set.of(successor.id())));
-    } else if (!successor.hasMajorities(activeNodes)) {
-      lastIncompleteNanos = System.nanoTime();
-    } else if (activeNodes.containsAll(gossip.listNodes(successor.id(), Stage.COPYING))
-        || System.nanoTime() - lastIncompleteNanos > MINORITY_TIMEOUT.toNanos()) {
-      adoptLayouts(layouts.completeChange());
-    }
-  }
-
-  /** Returns whether the switch to a successor without this node is imminent or past. */
-  private boolean isLeaving() {
-    Layout successor = layouts.successor();
-    if (successor == null) {
-      return isRemoved();
-    }
-    return !successor.hasNode(settings.nodeName())
-        && (successor.id().equals(drainingSuccessorId)
-            || generations.getService().getGenerationStatus().hasKnownEnd());
-  }
-
-  /** A waiting predecessor may need a statement, and one without a gateway has no other API. */
-  private boolean isApiRequired() {
-    Layout successor = layouts.successor();
-    if (successor == null) {
-      return false;
-    }
-    ReplicationStatus status = generations.getService().getStatus().replication();
-    return !status.isVoting()
-        || !status.hasMajority()
-        || (!generations.getService().getGenerationStatus().hasKnownEnd()
-            && gossip.listNodes(successor.id(), Stage.COPYING).stream()
-                .noneMatch(layouts.current()::hasNode));
+    var _ = submitTask(() -> runActions(stateMachine.receiveLayouts(other, createObservation())));
   }
 
   private void runGuarded(Task task) {

@@ -3,14 +3,12 @@ package com.nightjar.skyway.server.runtime;
 import com.nightjar.skyway.membership.VersionReport;
 import com.nightjar.skyway.model.ClusterVersion;
 import com.nightjar.skyway.model.VersionEdit;
-import com.nightjar.skyway.api.ClusterLayouts;
-import com.nightjar.skyway.api.Layout;
-import com.nightjar.skyway.api.LayoutChange;
+import com.nightjar.skyway.membership.ClusterLayouts;
+import com.nightjar.skyway.membership.Layout;
 import com.nightjar.skyway.api.LayoutProgress;
 import com.nightjar.skyway.api.LayoutStep;
 import com.nightjar.skyway.api.RecoveryStatement;
 import com.nightjar.skyway.model.Airspace;
-import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.LayoutEdit;
 import com.nightjar.skyway.model.Positions;
@@ -87,7 +85,8 @@ final class LayoutSteps implements LayoutService {
   public CompletableFuture<Void> runStep(LayoutStep step) {
     return manager.submitTask(() -> {
       if (step.prepare() != null) {
-        prepareSuccessor(step.prepare());
+        ClusterDirectory.requireUsableNodes(step.prepare().topology());
+manager.prepareSuccessor(step.prepare());
       } else if (step.unused() != null) {
         GenerationRuntime replica = requireUnstartedSuccessor(step.unused());
         new RecoveryService(replica.getService())
@@ -104,33 +103,12 @@ final class LayoutSteps implements LayoutService {
 
   @Override
   public void checkEdit(long baseVersion, LayoutEdit edit) {
-    if (edit.isAbandonment()) {
-      return;
-    }
-    Layout successor = getLayouts().successor();
-    if (successor == null
-        || !successor.id().toString().equals(edit.successorId())
-        || !String.valueOf(successor.predecessorId()).equals(edit.predecessorId())) {
-      throw RequestException.createInvalid(
-          "layout %s is not a prepared successor of %s; use 'skyway layout change'",
-          edit.successorId(), edit.predecessorId());
-    }
-    // The handover is admitted only at its base version, so a later archive excludes it.
-    Configuration configuration = generations.getService().getConfiguration();
-    if (baseVersion > configuration.getVersion()
-        || LayoutEdit.isArchiveOutdated(
-            configuration, edit.predecessorId(), successor.archivedThrough())) {
-      throw new RequestException(
-          ErrorCode.UNAVAILABLE,
-          "the successor's archive may differ from that of version " + baseVersion);
-    }
-    if (!manager.hasMajorities(successor, LayoutProgress.Stage.FOLLOWING)) {
-      throw new RequestException(
-          ErrorCode.UNAVAILABLE, "a shard of the successor has no majority that has caught up");
-    }
-  }
+    if (!edit.isAbandonment()) {
+manager.checkHandover(baseVersion, edit);
+}
+}
 
-  @Override
+@Override
   public ClusterVersion getClusterVersion() {
     return ClusterVersion.findNearest(
         Math.max(
@@ -156,23 +134,6 @@ final class LayoutSteps implements LayoutService {
     return baseVersion < knownVersion
         ? CompletableFuture.allOf()
         : manager.getVersions().prepareEdit(getLayouts().listNodes(), baseVersion, edit);
-  }
-
-  private void prepareSuccessor(LayoutChange change) throws IOException, InterruptedException {
-    ClusterLayouts layouts = getLayouts();
-    if (layouts.listLayouts().stream().anyMatch(layout -> layout.id().equals(change.id()))) {
-      return;
-    }
-    if (layouts.successor() != null) {
-      throw RequestException.createInvalid(
-          "the change to layout %s is in progress; finish it, or run 'skyway layout abort'",
-          layouts.successor().id());
-    }
-    if (layouts.abandonedIds().contains(change.id())) {
-      throw RequestException.createInvalid("the change to layout %s was aborted", change.id());
-    }
-    ClusterDirectory.requireUsableNodes(change.topology());
-    manager.adoptLayouts(layouts.withSuccessor(layouts.current().createSuccessor(change)));
   }
 
   private GenerationRuntime requireUnstartedSuccessor(LayoutStep.Start start) {

@@ -1,6 +1,6 @@
 package com.nightjar.skyway.server.runtime;
 
-import com.nightjar.skyway.api.ClusterLayouts;
+import com.nightjar.skyway.membership.ClusterLayouts;
 import com.nightjar.skyway.server.cluster.NodeDirectory;
 import java.io.IOException;
 import java.util.UUID;

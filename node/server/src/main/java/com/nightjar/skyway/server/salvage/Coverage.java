@@ -1,6 +1,6 @@
 package com.nightjar.skyway.server.salvage;
 
-import com.nightjar.skyway.api.Layout;
+import com.nightjar.skyway.membership.Layout;
 import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.LayoutEdit;
 import com.nightjar.skyway.model.PositionInterval;

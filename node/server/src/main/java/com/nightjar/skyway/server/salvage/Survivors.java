@@ -1,6 +1,6 @@
 package com.nightjar.skyway.server.salvage;
 
-import com.nightjar.skyway.api.Layout;
+import com.nightjar.skyway.membership.Layout;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
 import com.nightjar.skyway.server.cluster.Lineage;

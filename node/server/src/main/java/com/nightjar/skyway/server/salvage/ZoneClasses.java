@@ -1,6 +1,6 @@
 package com.nightjar.skyway.server.salvage;
 
-import com.nightjar.skyway.api.Layout;
+import com.nightjar.skyway.membership.Layout;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Zones;
 import java.util.ArrayList;

@@ -2,8 +2,8 @@ package com.nightjar.skyway.server.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.nightjar.skyway.api.Layout;
-import com.nightjar.skyway.api.LayoutChange;
+import com.nightjar.skyway.membership.Layout;
+import com.nightjar.skyway.membership.LayoutChange;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.AirspaceConfig;
 import com.nightjar.skyway.model.Positions;

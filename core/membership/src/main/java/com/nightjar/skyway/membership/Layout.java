@@ -1,5 +1,6 @@
-package com.nightjar.skyway.api;
+package com.nightjar.skyway.membership;
 
+import java.nio.charset.StandardCharsets;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
@@ -41,7 +42,23 @@ public record Layout(
     long archivedThrough,
     @Nullable List<Long> preparationPositions) {
 
-  /** Returns an element of {@code preparationPositions}, or the origin if it is unknown. */
+    /**
+   * A derived key leaves out the addresses of all nodes but one, which tells test clusters apart.
+   */
+  public static UUID resolveSessionKey(@Nullable UUID inheritedKey, Topology topology) {
+    if (inheritedKey != null) {
+      return inheritedKey;
+    }
+    Topology.Node node = topology.nodes().getFirst();
+    String identity =
+        topology.regions().stream().map(Topology.Region::name).toList()
+            + node.host()
+            + ":"
+            + node.apiPort();
+    return UUID.nameUUIDFromBytes(identity.getBytes(StandardCharsets.UTF_8));
+  }
+
+/** Returns an element of {@code preparationPositions}, or the origin if it is unknown. */
   public long getPreparationPosition(int earlierGeneration) {
     return preparationPositions != null && earlierGeneration < preparationPositions.size()
         ? preparationPositions.get(earlierGeneration)
@@ -107,7 +124,7 @@ public record Layout(
         generation + 1,
         change.id(),
         id,
-        ClusterAnswer.resolveSessionKey(sessionKey, topology),
+        resolveSessionKey(sessionKey, topology),
         listGatewayNodes(newTopology),
         newTopology,
         change.shardMap(),

@@ -1,4 +1,4 @@
-package com.nightjar.skyway.api;
+package com.nightjar.skyway.membership;
 
 import com.nightjar.skyway.model.AirspaceConfig;
 import com.nightjar.skyway.model.ShardMap;

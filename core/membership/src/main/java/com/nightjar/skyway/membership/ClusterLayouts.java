@@ -1,4 +1,4 @@
-package com.nightjar.skyway.api;
+package com.nightjar.skyway.membership;
 
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Topology;

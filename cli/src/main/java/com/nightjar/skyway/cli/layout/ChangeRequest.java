@@ -1,5 +1,9 @@
 package com.nightjar.skyway.cli.layout;
 
+import com.nightjar.skyway.api.ConfigurationAnswer;
+import com.nightjar.skyway.membership.CorridorExtensions;
+import com.nightjar.skyway.model.Configuration;
+import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.membership.ClusterLayouts;
 import com.nightjar.skyway.membership.CorridorAdditions;
@@ -46,7 +50,7 @@ final class ChangeRequest {
       names = "--add-corridors",
       paramLabel = "FILE",
       description =
-          "A file with only corridor_networks, as in airspace.json: new corridors of existing or new networks.")
+          "A file with only corridor_networks, as in airspace.json: new corridors, or retired ones with all their old and new cells.")
   private @Nullable Path corridorsFile;
 
   @Option(
@@ -72,8 +76,10 @@ final class ChangeRequest {
       return null;
     }
     Airspace airspace = CorridorAdditions.addCorridors(current.airspace(), additions);
-    long archivedThrough =
-        client.readConfiguration().toConfiguration().getArchive().range().through();
+    ConfigurationAnswer latest = client.readConfiguration();
+    Configuration configuration = latest.toConfiguration();
+    CorridorExtensions.requireRetired(current.airspace(), airspace, configuration, Positions.parsePosition("applied_set.through", latest.appliedSet().through()));
+    long archivedThrough = configuration.getArchive().range().through();
     ShardMap shardMap = addNetworks(current.shardMap(), airspace);
     if (requestsNewMap() || topology.getShardCount() != current.topology().getShardCount()) {
       connection.requireReadingAll();

@@ -27,7 +27,7 @@ public final class LayoutCommand {
   @Command(
       name = "change",
       description = {
-        "Splits, merges or rebalances shards, adds or removes regions, or adds corridors.",
+        "Splits, merges or rebalances shards, adds or removes regions, or adds or extends corridors.",
         "It needs --cluster with private/, which it updates, and the scopes configuration and read. After an interruption, run it again."
       })
   void changeLayout(

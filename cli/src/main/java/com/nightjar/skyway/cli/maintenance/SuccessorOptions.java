@@ -59,7 +59,7 @@ final class SuccessorOptions {
         topologyFile == null ? cluster.getTopology() : TopologyJson.readFile(topologyFile);
     // A copy of the cluster directory may predate a layout change that added corridors.
     Airspace latestAirspace =
-        history.getAirspace().getCorridorCount() > cluster.getAirspace().getCorridorCount()
+        history.getAirspace().getCorridorRevision() > cluster.getAirspace().getCorridorRevision()
                 && history.findLoss() != null
             ? history.getAirspace()
             : cluster.getAirspace();

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.membership;
 
+import java.util.HashSet;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.AirspaceConfig;
 import com.nightjar.skyway.model.AirspaceConfig.Corridor;
@@ -10,32 +11,28 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 
-/** Adds corridors and networks to an airspace so that the existing ones keep their indexes. */
+/** Adds cells, corridors and networks to an airspace so that the existing ones keep their indexes. */
 public final class CorridorAdditions {
   private CorridorAdditions() {}
 
   /**
-   * Returns the part of {@code networks} that {@code airspace} lacks. It raises {@link
-   * RequestException} for an existing corridor with other cells or in another network.
+   * Returns the corridors of {@code networks} that are new or have further cells. It raises {@link
+   * RequestException} for an existing corridor that loses a cell or changes its network.
    */
   public static List<CorridorNetwork> listNewCorridors(
       Airspace airspace, List<CorridorNetwork> networks) {
     Map<String, List<Corridor>> existing = groupCorridors(airspace);
-    Set<String> existingNames =
-        existing.values().stream()
-            .flatMap(List::stream)
-            .map(Corridor::name)
-            .collect(Collectors.toSet());
     List<CorridorNetwork> additions = new ArrayList<>();
     for (CorridorNetwork network : networks) {
       List<Corridor> corridors = new ArrayList<>(network.corridors());
       corridors.removeAll(existing.getOrDefault(network.name(), List.of()));
       for (Corridor corridor : corridors) {
-        if (existingNames.contains(corridor.name())) {
+        if (airspace.hasCorridor(corridor.name())
+            && existing.getOrDefault(network.name(), List.of()).stream()
+                .noneMatch(old -> old.name().equals(corridor.name()) && old.cells().stream().allMatch(corridor.cells()::contains))) {
           throw RequestException.createInvalid(
-              "corridor \"%s\" exists with other cells or in another network; add it under a new name, and retire the old one",
+              "corridor \"%s\" exists with other cells or in another network; list all its cells to extend it, or add it under a new name",
               corridor.name());
         }
       }
@@ -52,10 +49,16 @@ public final class CorridorAdditions {
       return airspace;
     }
     Map<String, List<Corridor>> corridorsByNetwork = groupCorridors(airspace);
-    for (CorridorNetwork network : additions) {
-      corridorsByNetwork
-          .computeIfAbsent(network.name(), _ -> new ArrayList<>())
-          .addAll(network.corridors());
+    Set<String> extendedNames = new HashSet<>();
+for (CorridorNetwork network : listNewCorridors(airspace, additions)) {
+      List<Corridor> corridors = corridorsByNetwork.computeIfAbsent(network.name(), _ -> new ArrayList<>());
+      for (Corridor corridor : network.corridors()) {
+        if (airspace.hasCorridor(corridor.name()) && extendedNames.add(corridor.name())) {
+          corridors.set(airspace.getCorridor(corridor.name()).corridorIndex(), corridor);
+        } else {
+          corridors.add(corridor);
+        }
+      }
     }
     AirspaceConfig config = airspace.getConfig();
     return new Airspace(

@@ -25,6 +25,9 @@ public final class HandoverCheck {
           ErrorCode.UNAVAILABLE,
           "the successor's archive may differ from that of version " + baseVersion);
     }
+    if (baseVersion == configuration.getVersion()) {
+      CorridorExtensions.requireRetired(layouts.current().airspace(), successor.airspace(), configuration, observation.through());
+    }
     if (!successor.hasMajorities(reports.listNodes(successor, Stage.FOLLOWING, observation.nowNanos()))) {
       throw new RequestException(
           ErrorCode.UNAVAILABLE, "a shard of the successor has no majority that has caught up");

@@ -39,7 +39,10 @@ public final class Airspace {
 
   private final Map<String, CorridorIndex> corridorByName = new HashMap<>();
 
-  /** Validates {@code config}, and raises {@link RequestException} for an invalid field. */
+  /** Only the constructor changes it. */
+private int corridorCellCount;
+
+/** Validates {@code config}, and raises {@link RequestException} for an invalid field. */
   public Airspace(AirspaceConfig config) {
     this.config = config;
     PlanValidator.requireRange("cell_resolution", config.cellResolution(), 0, Cells.MAX_RESOLUTION);
@@ -169,9 +172,9 @@ public final class Airspace {
     return config.corridorNetworks().get(networkIndex).corridors().get(corridorIndex).name();
   }
 
-  /** Returns a number that every layout change with new corridors raises. */
-  public int getCorridorCount() {
-    return corridorByName.size();
+  /** Returns a number that every layout change with new corridors or corridor cells raises. */
+  public int getCorridorRevision() {
+    return corridorByName.size() + corridorCellCount;
   }
 
   public String getNetworkName(int networkIndex) {
@@ -218,6 +221,7 @@ public final class Airspace {
           getNetworkName(corridor.networkIndex()));
     }
     corridors.add(corridor);
+corridorCellCount++;
     long path = Cells.getPath(cell, config.cellResolution());
     corridorFilter[getFilterIndex(path)] |= 1L << path;
     networkByCell.put(cell, corridor.networkIndex());

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param flightWindow {@link Plan#findFlightWindow}
  * @param deadline the deadline without regard to the targets
  * @param zones the zones of the plan without those of its targets
- * @param corridorCount that of the airspace which gave {@code zones}
+ * @param corridorRevision that of the airspace which gave {@code zones}
  * @param session the request's session token, or {@link Positions#ORIGIN}
  * @param waitMillis how long to wait for the verdict before an acknowledgement alone is the answer
  * @param until the highest position that the plan may get. With {@link Positions#ORIGIN} nothing is
@@ -41,7 +41,7 @@ public record Submission(
     @Nullable Window flightWindow,
     FilingDeadline deadline,
     int[] zones,
-    int corridorCount,
+    int corridorRevision,
     boolean countsTowardZoneQuota,
     long session,
     long waitMillis,
@@ -88,7 +88,7 @@ public record Submission(
         plan.findFlightWindow(),
         FilingDeadline.of(plan),
         Zones.listPlanZones(encodedPlan.id(), plan, List.of(), airspace),
-        airspace.getCorridorCount(),
+        airspace.getCorridorRevision(),
         countsTowardZoneQuota(plan, airspace),
         session,
         waitMillis,
@@ -106,7 +106,7 @@ public record Submission(
         flightWindow,
         deadline,
         zones,
-        corridorCount,
+        corridorRevision,
         countsTowardZoneQuota,
         session,
         waitMillis,
@@ -120,7 +120,7 @@ public record Submission(
    * plan names a corridor that it lacks.
    */
   public @Nullable Submission convertTo(Airspace airspace) {
-    if (corridorCount == airspace.getCorridorCount()) {
+    if (corridorRevision == airspace.getCorridorRevision()) {
       return this;
     }
     Plan plan = encodedPlan.decodePlan();

@@ -112,8 +112,8 @@ final class SalvageLayoutTest extends SalvageFixture {
         isDirectoryCurrent ? createDisaster().updateClusterDirectory() : createDisaster();
     SalvageResult result = disaster.addSurvivor(removed).addSurvivor(added).salvageCluster();
     assertThat(List.of(early, late)).allMatch(result::isActive);
-    assertThat(result.backup.getAirspace().getCorridorCount())
-        .isEqualTo(script.cluster.getAirspace().getAirspace().getCorridorCount());
+    assertThat(result.backup.getAirspace().getCorridorRevision())
+        .isEqualTo(script.cluster.getAirspace().getAirspace().getCorridorRevision());
   }
 
   @Test

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.configuration;
 
+import com.nightjar.skyway.membership.CorridorExtensions;
 import com.nightjar.skyway.api.AirspaceJson;
 import com.nightjar.skyway.api.AppliedSet;
 import com.nightjar.skyway.api.ConfigurationAnswer;
@@ -218,7 +219,8 @@ public final class ConfigurationService {
   private void authorizeChange(Caller caller, ConfigurationChange change) {
     ConfigurationEdit edit = change.edit();
     if (edit instanceof RuleEdit ruleEdit) {
-      ChangeBudget.requireMemory(
+      CorridorExtensions.checkReinstatement(change.baseVersion(), ruleEdit, replica.getConfiguration(), replica.getConfigurationThrough());
+ChangeBudget.requireMemory(
           replica.getConfiguration(),
           change.baseVersion(),
           ruleEdit,

@@ -20,7 +20,7 @@ public interface LayoutService {
   /** Returns the layout of the generation that takes requests. */
   Layout getServingLayout();
 
-  /** Returns the successor's airspace once the handover is known. It only ever gains corridors. */
+  /** Returns the successor's airspace once the handover is known. It only ever gains corridors and their cells. */
   Airspace getAirspace();
 
   ClusterLayouts getLayouts();

@@ -96,7 +96,7 @@ public final class RefusalGuard {
   public <T> CompletableFuture<T> runOperation(
       RequestContext context, Supplier<CompletableFuture<T>> operation) {
     long version = replica.getConfiguration().getVersion();
-    int corridorCount = airspace.get().getCorridorCount();
+    int corridorRevision = airspace.get().getCorridorRevision();
     CompletableFuture<T> result;
     try {
       result = operation.get();
@@ -114,7 +114,7 @@ public final class RefusalGuard {
                                 .skip(version)
                                 .noneMatch(
                                     later -> mayReverse(later.edit(), refusal, context.caller()))
-                            && airspace.get().getCorridorCount() == corridorCount
+                            && airspace.get().getCorridorRevision() == corridorRevision
                         ? refusal
                         : createUnconfirmedError("the configuration has changed", refusal))));
   }

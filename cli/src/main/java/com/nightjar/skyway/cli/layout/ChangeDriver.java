@@ -1,12 +1,12 @@
 package com.nightjar.skyway.cli.layout;
 
+import com.nightjar.skyway.api.LayoutProgress;
+import com.nightjar.skyway.api.LayoutStep;
+import com.nightjar.skyway.api.RecoveryAnswer;
 import com.nightjar.skyway.membership.ClusterLayouts;
 import com.nightjar.skyway.membership.Layout;
 import com.nightjar.skyway.membership.LayoutChange;
-import com.nightjar.skyway.api.LayoutProgress;
 import com.nightjar.skyway.membership.Stage;
-import com.nightjar.skyway.api.LayoutStep;
-import com.nightjar.skyway.api.RecoveryAnswer;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Topology;
 import java.io.PrintWriter;

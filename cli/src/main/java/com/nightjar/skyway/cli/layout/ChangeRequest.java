@@ -1,25 +1,25 @@
 package com.nightjar.skyway.cli.layout;
 
-import com.nightjar.skyway.api.ConfigurationAnswer;
-import com.nightjar.skyway.membership.CorridorExtensions;
-import com.nightjar.skyway.model.Configuration;
-import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.api.AnswerJson;
-import com.nightjar.skyway.membership.ClusterLayouts;
-import com.nightjar.skyway.membership.CorridorAdditions;
+import com.nightjar.skyway.api.ConfigurationAnswer;
 import com.nightjar.skyway.api.JsonInput;
 import com.nightjar.skyway.api.JsonRecords;
-import com.nightjar.skyway.membership.Layout;
-import com.nightjar.skyway.membership.LayoutChange;
 import com.nightjar.skyway.api.LayoutStep;
 import com.nightjar.skyway.api.TopologyJson;
 import com.nightjar.skyway.cli.ConnectionOptions;
 import com.nightjar.skyway.cli.PartitionsOption;
 import com.nightjar.skyway.cli.UsageException;
 import com.nightjar.skyway.client.SkywayClient;
+import com.nightjar.skyway.membership.ClusterLayouts;
+import com.nightjar.skyway.membership.CorridorAdditions;
+import com.nightjar.skyway.membership.CorridorExtensions;
+import com.nightjar.skyway.membership.Layout;
+import com.nightjar.skyway.membership.LayoutChange;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.AirspaceConfig;
+import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Topology;
@@ -78,7 +78,11 @@ final class ChangeRequest {
     Airspace airspace = CorridorAdditions.addCorridors(current.airspace(), additions);
     ConfigurationAnswer latest = client.readConfiguration();
     Configuration configuration = latest.toConfiguration();
-    CorridorExtensions.requireRetired(current.airspace(), airspace, configuration, Positions.parsePosition("applied_set.through", latest.appliedSet().through()));
+    CorridorExtensions.requireRetired(
+        current.airspace(),
+        airspace,
+        configuration,
+        Positions.parsePosition("applied_set.through", latest.appliedSet().through()));
     long archivedThrough = configuration.getArchive().range().through();
     ShardMap shardMap = addNetworks(current.shardMap(), airspace);
     if (requestsNewMap() || topology.getShardCount() != current.topology().getShardCount()) {

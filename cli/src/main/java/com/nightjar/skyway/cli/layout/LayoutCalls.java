@@ -2,12 +2,12 @@ package com.nightjar.skyway.cli.layout;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.nightjar.skyway.api.AnswerJson;
-import com.nightjar.skyway.membership.ClusterLayouts;
 import com.nightjar.skyway.api.ConfigurationAnswer;
 import com.nightjar.skyway.api.LayoutProgress;
 import com.nightjar.skyway.api.LayoutStep;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.client.SkywayClient;
+import com.nightjar.skyway.membership.ClusterLayouts;
 import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.model.ConfigurationEdit;

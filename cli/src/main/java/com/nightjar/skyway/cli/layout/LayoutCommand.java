@@ -1,8 +1,8 @@
 package com.nightjar.skyway.cli.layout;
 
-import com.nightjar.skyway.membership.ClusterLayouts;
 import com.nightjar.skyway.cli.ConnectionOptions;
 import com.nightjar.skyway.client.SkywayClient;
+import com.nightjar.skyway.membership.ClusterLayouts;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
 import com.nightjar.skyway.server.maintenance.ClusterEditor;

@@ -1,9 +1,9 @@
 package com.nightjar.skyway.cli.layout;
 
+import com.nightjar.skyway.api.LayoutProgress;
 import com.nightjar.skyway.membership.ClusterLayouts;
 import com.nightjar.skyway.membership.Layout;
 import com.nightjar.skyway.membership.LayoutChange;
-import com.nightjar.skyway.api.LayoutProgress;
 import com.nightjar.skyway.model.AirspaceConfig;
 import com.nightjar.skyway.model.Topology;
 import java.io.PrintWriter;

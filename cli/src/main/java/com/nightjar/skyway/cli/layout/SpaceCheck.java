@@ -1,8 +1,8 @@
 package com.nightjar.skyway.cli.layout;
 
+import com.nightjar.skyway.api.LayoutProgress;
 import com.nightjar.skyway.membership.ClusterLayouts;
 import com.nightjar.skyway.membership.Layout;
-import com.nightjar.skyway.api.LayoutProgress;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.ShardMap;
 import java.util.Collection;

@@ -14,7 +14,8 @@ import picocli.CommandLine.Parameters;
 /** Says whether a shard group keeps deciding plans without one of its nodes. */
 @Command(
     name = "can-stop",
-    description = "Says whether the node's shard keeps a majority without it, and the other digests agree. Exits with 1 if not.")
+    description =
+        "Says whether the node's shard keeps a majority without it, and the other digests agree. Exits with 1 if not.")
 final class CanStopCommand implements Callable<Integer> {
   private record Answer(String node, boolean canStop, List<String> remainingNodes, int majority) {}
 
@@ -34,17 +35,20 @@ final class CanStopCommand implements Callable<Integer> {
           report.listSurvivors(node).stream().map(ClusterReport.NodeReport::name).toList();
       int majority = report.getMajority(node);
       boolean hasMismatch = report.hasOtherDivergedNode(node);
-boolean canStop = remainingNodes.size() >= majority && !hasMismatch;
+      boolean canStop = remainingNodes.size() >= majority && !hasMismatch;
       List<String> lines =
           new ArrayList<>(canStop ? List.of() : ClusterStatusCommand.describeReport(report));
       lines.add(
-          hasMismatch ? nodeName + " CANNOT be stopped: digests differ; first roll back the node that differs from the most others, with a new data directory" : "%s %s be stopped: %d nodes of shard %d would decide plans without it, and a majority is %d"
-              .formatted(
-                  nodeName,
-                  canStop ? "can" : "CANNOT",
-                  remainingNodes.size(),
-                  node.shard(),
-                  majority));
+          hasMismatch
+              ? nodeName
+                  + " CANNOT be stopped: digests differ; first roll back the node that differs from the most others, with a new data directory"
+              : "%s %s be stopped: %d nodes of shard %d would decide plans without it, and a majority is %d"
+                  .formatted(
+                      nodeName,
+                      canStop ? "can" : "CANNOT",
+                      remainingNodes.size(),
+                      node.shard(),
+                      majority));
       output.printAnswer(new Answer(nodeName, canStop, remainingNodes, majority), lines);
       return canStop ? CommandLine.ExitCode.OK : CommandLine.ExitCode.SOFTWARE;
     }

@@ -15,6 +15,6 @@ import picocli.CommandLine.Command;
       BootstrapCommand.class,
       ConfirmTimeCommand.class,
       CanStopCommand.class,
-FinalizeCommand.class
+      FinalizeCommand.class
     })
 public final class ClusterCommand {}

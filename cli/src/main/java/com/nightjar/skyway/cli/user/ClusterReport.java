@@ -1,10 +1,10 @@
 package com.nightjar.skyway.cli.user;
 
-import com.nightjar.skyway.membership.VersionReport;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.client.SkywayClient;
+import com.nightjar.skyway.membership.VersionReport;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.replica.MemoryLevel;
@@ -60,11 +60,17 @@ record ClusterReport(int servingCount, boolean hasMajority, List<NodeReport> nod
       List<String> unreachableFrom,
       @Nullable JsonNode status) {
     @Nullable VersionReport readVersions() {
-      return status == null ? null : AnswerJson.MAPPER.convertValue(status.get("cluster_version"), VersionReport.class);
+      return status == null
+          ? null
+          : AnswerJson.MAPPER.convertValue(status.get("cluster_version"), VersionReport.class);
     }
 
     private boolean reportsMismatch(NodeReport other) {
-      return status != null && status.at("/cluster_version/differing_nodes").valueStream().anyMatch(name -> name.asText().equals(other.name()));
+      return status != null
+          && status
+              .at("/cluster_version/differing_nodes")
+              .valueStream()
+              .anyMatch(name -> name.asText().equals(other.name()));
     }
 
     private MemoryLevel readDiskLevel() {
@@ -122,9 +128,13 @@ record ClusterReport(int servingCount, boolean hasMajority, List<NodeReport> nod
       if (!differing.isEmpty()) {
         problems.add(
             "region %s: the digest of %s DIFFERS from that of %s"
-                .formatted(node.region(), node.name(), String.join(", ", differing.stream().map(NodeReport::name).toList())));
+                .formatted(
+                    node.region(),
+                    node.name(),
+                    String.join(", ", differing.stream().map(NodeReport::name).toList())));
       }
-      if (node.status() instanceof JsonNode status && !status.path("bbr_available").asBoolean(true)
+      if (node.status() instanceof JsonNode status
+          && !status.path("bbr_available").asBoolean(true)
           && listGroup(node).size() > 1) {
         problems.add(
             "region %s: %s lacks BBR, so packet loss limits its snapshots; load the kernel module tcp_bbr, and restart it"
@@ -184,7 +194,9 @@ record ClusterReport(int servingCount, boolean hasMajority, List<NodeReport> nod
   }
 
   private List<NodeReport> listDifferingNodes(NodeReport node) {
-    return listGroup(node).stream().filter(other -> node.reportsMismatch(other) || other.reportsMismatch(node)).toList();
+    return listGroup(node).stream()
+        .filter(other -> node.reportsMismatch(other) || other.reportsMismatch(node))
+        .toList();
   }
 
   int getMajority(NodeReport member) {

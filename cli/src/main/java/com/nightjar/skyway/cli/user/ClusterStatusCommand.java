@@ -1,8 +1,8 @@
 package com.nightjar.skyway.cli.user;
 
-import com.nightjar.skyway.membership.VersionReport;
 import com.nightjar.skyway.cli.ConnectionOptions;
 import com.nightjar.skyway.client.SkywayClient;
+import com.nightjar.skyway.membership.VersionReport;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,12 +43,14 @@ final class ClusterStatusCommand implements Callable<Integer> {
     if (versions.pinned() > versions.active()) {
       return "%d, pinned to %d".formatted(versions.active(), versions.pinned());
     }
-    return versions.active() + (versions.latest() > versions.active() ? ", supports " + versions.latest() : "");
+    return versions.active()
+        + (versions.latest() > versions.active() ? ", supports " + versions.latest() : "");
   }
 
   static List<String> describeReport(ClusterReport report) {
     List<List<String>> rows = new ArrayList<>();
-    rows.add(List.of("NODE", "REGION", "SHARD", "SERVING", "LAG", "WATERMARK", "VERSION", "DETAIL"));
+    rows.add(
+        List.of("NODE", "REGION", "SHARD", "SERVING", "LAG", "WATERMARK", "VERSION", "DETAIL"));
     report
         .nodes()
         .forEach(node ->
@@ -60,7 +62,8 @@ final class ClusterStatusCommand implements Callable<Integer> {
                     node.serving() ? "yes" : "NO",
                     formatMillis(node.lagMs()),
                     formatMillis(node.watermarkDelayMs()),
-                    formatVersions(node.readVersions()), node.detail())));
+                    formatVersions(node.readVersions()),
+                    node.detail())));
     List<String> lines = new ArrayList<>(Output.formatTable(rows));
     lines.addAll(report.listPeerProblems());
     lines.add(

@@ -17,24 +17,31 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+
 /** Files a {@link VersionEdit}. The node that receives it checks and pins all nodes. */
 @Command(
     name = "finalize",
-    description = "Ends a rolling upgrade: activates the nodes' latest cluster version, after which the earlier release cannot start.")
+    description =
+        "Ends a rolling upgrade: activates the nodes' latest cluster version, after which the earlier release cannot start.")
 final class FinalizeCommand implements Callable<Integer> {
   private static final Duration ADOPTION_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
   @Mixin private ChangeOptions change;
 
-  @Option(names = "--abort", description = "Cancels an unfinished finalization, so that a rollback is possible again.")
+  @Option(
+      names = "--abort",
+      description = "Cancels an unfinished finalization, so that a rollback is possible again.")
   private boolean isAbort;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (SkywayClient client = change.getConnection().openClient()) {
       ChangeOptions.Report report =
-          change.submitChange(client, change.getOperator(), configuration -> createEdit(configuration, readReports(client)));
+          change.submitChange(
+              client,
+              change.getOperator(),
+              configuration -> createEdit(configuration, readReports(client)));
       if (report.outcome() == ChangeOptions.Outcome.APPLIED) {
         waitForPinRemoval(client);
       }
@@ -42,16 +49,24 @@ final class FinalizeCommand implements Callable<Integer> {
     }
   }
 
-  private @Nullable VersionEdit createEdit(Configuration configuration, Map<String, VersionReport> reportsByNode) {
+  private @Nullable VersionEdit createEdit(
+      Configuration configuration, Map<String, VersionReport> reportsByNode) {
     if (reportsByNode.isEmpty()) {
       throw new RequestException(ErrorCode.UNAVAILABLE, "no node reports its cluster version");
     }
     Collection<VersionReport> reports = reportsByNode.values();
-    int active = reports.stream().mapToInt(VersionReport::active).reduce(configuration.getFinalizedClusterVersion(), Math::max);
-    int latest = reports.stream().mapToInt(VersionReport::latest).reduce(ClusterVersion.LATEST.getNumber(), Math::max);
+    int active =
+        reports.stream()
+            .mapToInt(VersionReport::active)
+            .reduce(configuration.getFinalizedClusterVersion(), Math::max);
+    int latest =
+        reports.stream()
+            .mapToInt(VersionReport::latest)
+            .reduce(ClusterVersion.LATEST.getNumber(), Math::max);
     if (latest <= active) {
       if (isAbort) {
-        throw RequestException.createInvalid("cluster version %d is already final, so no rollback is possible", active);
+        throw RequestException.createInvalid(
+            "cluster version %d is already final, so no rollback is possible", active);
       }
       return null;
     }
@@ -60,7 +75,8 @@ final class FinalizeCommand implements Callable<Integer> {
     }
     // A dry run pins no node, so it gets no objection from the server.
     reportsByNode.forEach((name, report) -> {
-      if (change.isDryRun() && report.findObjection(name, latest) instanceof RequestException error) {
+      if (change.isDryRun()
+          && report.findObjection(name, latest) instanceof RequestException error) {
         throw error;
       }
     });
@@ -87,7 +103,9 @@ final class FinalizeCommand implements Callable<Integer> {
       if (node.readVersions() instanceof VersionReport report) {
         reportsByNode.put(node.name(), report);
       } else if (change.isDryRun() && !isAbort) {
-        throw new RequestException(ErrorCode.UNAVAILABLE, "node %s does not respond: %s".formatted(node.name(), node.detail()));
+        throw new RequestException(
+            ErrorCode.UNAVAILABLE,
+            "node %s does not respond: %s".formatted(node.name(), node.detail()));
       }
     }
     return reportsByNode;

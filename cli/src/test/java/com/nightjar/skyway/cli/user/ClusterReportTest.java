@@ -85,11 +85,15 @@ class ClusterReportTest {
     ClusterReport report = createReport(new int[][] {{0, 30, 50}, {30, 0, 40}, {50, 40, 0}});
     assertThat(report.nodes()).noneMatch(report::hasOtherDivergedNode);
     for (ClusterReport.NodeReport node : report.nodes().subList(0, 2)) {
-      ((ObjectNode) node.status()).putObject("cluster_version").putArray("differing_nodes").add("c-0");
+      ((ObjectNode) node.status())
+          .putObject("cluster_version")
+          .putArray("differing_nodes")
+          .add("c-0");
     }
 
     assertThat(report.nodes()).map(report::hasOtherDivergedNode).containsExactly(true, true, false);
-    assertThat(report.listPeerProblems()).contains("region c: the digest of c-0 DIFFERS from that of a-0, b-0");
+    assertThat(report.listPeerProblems())
+        .contains("region c: the digest of c-0 DIFFERS from that of a-0, b-0");
   }
 
   @Test

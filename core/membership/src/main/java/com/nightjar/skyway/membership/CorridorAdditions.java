@@ -1,18 +1,20 @@
 package com.nightjar.skyway.membership;
 
-import java.util.HashSet;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.AirspaceConfig;
 import com.nightjar.skyway.model.AirspaceConfig.Corridor;
 import com.nightjar.skyway.model.AirspaceConfig.CorridorNetwork;
 import com.nightjar.skyway.model.RequestException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** Adds cells, corridors and networks to an airspace so that the existing ones keep their indexes. */
+/**
+ * Adds cells, corridors and networks to an airspace so that the existing ones keep their indexes.
+ */
 public final class CorridorAdditions {
   private CorridorAdditions() {}
 
@@ -30,7 +32,9 @@ public final class CorridorAdditions {
       for (Corridor corridor : corridors) {
         if (airspace.hasCorridor(corridor.name())
             && existing.getOrDefault(network.name(), List.of()).stream()
-                .noneMatch(old -> old.name().equals(corridor.name()) && old.cells().stream().allMatch(corridor.cells()::contains))) {
+                .noneMatch(old ->
+                    old.name().equals(corridor.name())
+                        && old.cells().stream().allMatch(corridor.cells()::contains))) {
           throw RequestException.createInvalid(
               "corridor \"%s\" exists with other cells or in another network; list all its cells to extend it, or add it under a new name",
               corridor.name());
@@ -50,8 +54,9 @@ public final class CorridorAdditions {
     }
     Map<String, List<Corridor>> corridorsByNetwork = groupCorridors(airspace);
     Set<String> extendedNames = new HashSet<>();
-for (CorridorNetwork network : listNewCorridors(airspace, additions)) {
-      List<Corridor> corridors = corridorsByNetwork.computeIfAbsent(network.name(), _ -> new ArrayList<>());
+    for (CorridorNetwork network : listNewCorridors(airspace, additions)) {
+      List<Corridor> corridors =
+          corridorsByNetwork.computeIfAbsent(network.name(), _ -> new ArrayList<>());
       for (Corridor corridor : network.corridors()) {
         if (airspace.hasCorridor(corridor.name()) && extendedNames.add(corridor.name())) {
           corridors.set(airspace.getCorridor(corridor.name()).corridorIndex(), corridor);

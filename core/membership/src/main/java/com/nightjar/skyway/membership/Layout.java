@@ -1,11 +1,11 @@
 package com.nightjar.skyway.membership;
 
-import java.nio.charset.StandardCharsets;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Topology;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -42,7 +42,7 @@ public record Layout(
     long archivedThrough,
     @Nullable List<Long> preparationPositions) {
 
-    /**
+  /**
    * A derived key leaves out the addresses of all nodes but one, which tells test clusters apart.
    */
   public static UUID resolveSessionKey(@Nullable UUID inheritedKey, Topology topology) {
@@ -58,7 +58,7 @@ public record Layout(
     return UUID.nameUUIDFromBytes(identity.getBytes(StandardCharsets.UTF_8));
   }
 
-/** Returns an element of {@code preparationPositions}, or the origin if it is unknown. */
+  /** Returns an element of {@code preparationPositions}, or the origin if it is unknown. */
   public long getPreparationPosition(int earlierGeneration) {
     return preparationPositions != null && earlierGeneration < preparationPositions.size()
         ? preparationPositions.get(earlierGeneration)

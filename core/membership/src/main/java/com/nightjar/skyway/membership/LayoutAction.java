@@ -1,6 +1,7 @@
 package com.nightjar.skyway.membership;
 
 import java.util.List;
+
 /** An output of {@link LayoutStateMachine}. Each must be durable before the next starts. */
 public sealed interface LayoutAction {
   /** Writes {@code layouts} to the data directory. */

@@ -9,7 +9,8 @@ import java.util.UUID;
 /**
  * What distinguishes the layout {@code id} from its predecessor.
  *
- * @param addedCorridors the new or extended corridors, under the name of an existing or a new network
+ * @param addedCorridors the new or extended corridors, under the name of an existing or a new
+ *     network
  * @param archivedThrough see {@link Layout#archivedThrough}
  * @param preparationPosition the successor's last of {@link Layout#preparationPositions}
  */

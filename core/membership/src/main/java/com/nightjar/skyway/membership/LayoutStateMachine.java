@@ -12,6 +12,7 @@ import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Decides one node's layouts. Each method takes an event, and returns the actions to run in order.
  * One thread calls it. See "Layout changes" in docs/protocol.md.
@@ -25,7 +26,8 @@ public final class LayoutStateMachine {
 
   private static final int POLLED_PEER_COUNT = 2;
 
-  private static final Pattern LAYOUT_ID = Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
+  private static final Pattern LAYOUT_ID =
+      Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
 
   /** How long the predecessor is kept for a minority that answers, but still copies from it. */
   private static final Duration MINORITY_TIMEOUT = Duration.ofSeconds(30);
@@ -41,7 +43,8 @@ public final class LayoutStateMachine {
   private long lastIncompleteNanos;
 
   /** Starts from the stored {@code layouts}. */
-  public LayoutStateMachine(String nodeName, ClusterLayouts layouts, StageReports reports, long nowNanos) {
+  public LayoutStateMachine(
+      String nodeName, ClusterLayouts layouts, StageReports reports, long nowNanos) {
     this.nodeName = nodeName;
     this.layouts = layouts;
     this.reports = reports;
@@ -54,10 +57,15 @@ public final class LayoutStateMachine {
     if (layouts.successor() instanceof Layout successor) {
       actions.addAll(adoptLayouts(decideSuccessor(successor, observation), observation));
     }
-    actions.addAll(adoptLayouts(layouts.abandonSuccessors(listAbandonedIds(observation)), observation));
+    actions.addAll(
+        adoptLayouts(layouts.abandonSuccessors(listAbandonedIds(observation)), observation));
     addDeletion(actions, observation);
     // A healthy node without a change in progress asks nobody else.
-    if (isPollRequested || layouts.successor() != null || !actions.isEmpty() || observation.hasKnownEnd() || !observation.hasMajority()) {
+    if (isPollRequested
+        || layouts.successor() != null
+        || !actions.isEmpty()
+        || observation.hasKnownEnd()
+        || !observation.hasMajority()) {
       actions.add(new LayoutAction.PollPeers(POLLED_PEER_COUNT));
     }
     actions.add(new LayoutAction.SetApiOpen(!isLeaving(observation) || isApiRequired(observation)));
@@ -75,7 +83,8 @@ public final class LayoutStateMachine {
    */
   public List<LayoutAction> receiveOffer(ClusterLayouts offered, Observation observation) {
     return layouts.createSummary().isBehind(offered.createSummary())
-            && (!observation.isInWorkingGroup() || (!layouts.hasChanged() && offered.current().generation() > 0))
+            && (!observation.isInWorkingGroup()
+                || (!layouts.hasChanged() && offered.current().generation() > 0))
         ? receiveLayouts(offered, observation)
         : List.of();
   }
@@ -93,7 +102,8 @@ public final class LayoutStateMachine {
     if (layouts.abandonedIds().contains(change.id())) {
       throw RequestException.createInvalid("the change to layout %s was aborted", change.id());
     }
-    return adoptLayouts(layouts.withSuccessor(layouts.current().createSuccessor(change)), observation);
+    return adoptLayouts(
+        layouts.withSuccessor(layouts.current().createSuccessor(change)), observation);
   }
 
   /** Makes the next tick close the API, for as long as {@code successorId} is the successor. */
@@ -104,12 +114,14 @@ public final class LayoutStateMachine {
   private ClusterLayouts decideSuccessor(Layout successor, Observation observation) {
     long nowNanos = observation.nowNanos();
     if (observation.stagesByLayout().get(successor.id()) instanceof Stage stage) {
-      reports.mergeReports(successor.id(), Map.of(nodeName, new StageReports.AgedStage(stage, 0)), nowNanos);
+      reports.mergeReports(
+          successor.id(), Map.of(nodeName, new StageReports.AgedStage(stage, 0)), nowNanos);
     }
     Configuration configuration = observation.configuration();
     String predecessorId = layouts.current().id().toString();
     if (LayoutEdit.isAbandoned(configuration, predecessorId, successor.id().toString())
-        || LayoutEdit.isArchiveOutdated(configuration, predecessorId, successor.archivedThrough())) {
+        || LayoutEdit.isArchiveOutdated(
+            configuration, predecessorId, successor.archivedThrough())) {
       return layouts.abandonSuccessors(Set.of(successor.id()));
     }
     Set<String> activeNodes = reports.listNodes(successor, Stage.ACTIVE, nowNanos);
@@ -142,7 +154,8 @@ public final class LayoutStateMachine {
   /** Until this node has the current generation's history, its old data may be the last copy. */
   private void addDeletion(List<LayoutAction> actions, Observation observation) {
     Layout current = layouts.current();
-    if (oldestStoredGeneration < current.generation() && observation.stagesByLayout().get(current.id()) == Stage.ACTIVE) {
+    if (oldestStoredGeneration < current.generation()
+        && observation.stagesByLayout().get(current.id()) == Stage.ACTIVE) {
       oldestStoredGeneration = current.generation();
       actions.add(new LayoutAction.DeletePredecessors());
     }
@@ -150,7 +163,9 @@ public final class LayoutStateMachine {
 
   /** Includes successors that only their new nodes know, which learn of the abort by gossip. */
   private Set<UUID> listAbandonedIds(Observation observation) {
-    return LayoutEdit.listAbandonedIds(observation.configuration(), layouts.current().id().toString()).stream()
+    return LayoutEdit.listAbandonedIds(
+            observation.configuration(), layouts.current().id().toString())
+        .stream()
         .filter(LAYOUT_ID.asMatchPredicate())
         .map(UUID::fromString)
         .collect(Collectors.toSet());
@@ -165,7 +180,8 @@ public final class LayoutStateMachine {
     if (!(layouts.successor() instanceof Layout successor)) {
       return isRemoved();
     }
-    return !successor.hasNode(nodeName) && (successor.id().equals(drainingSuccessorId) || observation.hasKnownEnd());
+    return !successor.hasNode(nodeName)
+        && (successor.id().equals(drainingSuccessorId) || observation.hasKnownEnd());
   }
 
   /** A waiting predecessor may need a statement, and one without a gateway has no other API. */
@@ -173,6 +189,7 @@ public final class LayoutStateMachine {
     return layouts.successor() instanceof Layout successor
         && (!observation.isInWorkingGroup()
             || (!observation.hasKnownEnd()
-                && reports.listNodes(successor, Stage.COPYING, observation.nowNanos()).stream().noneMatch(layouts.current()::hasNode)));
+                && reports.listNodes(successor, Stage.COPYING, observation.nowNanos()).stream()
+                    .noneMatch(layouts.current()::hasNode)));
   }
 }

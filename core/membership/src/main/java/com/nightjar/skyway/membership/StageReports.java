@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
+
 /**
  * The stages of a successor's replicas, as a node has heard them. Each node passes on all that it
  * has heard, so a report spreads in a few rounds. Thread-safe.
@@ -22,7 +23,10 @@ public final class StageReports {
 
   private final Map<String, Report> reportsByNode = new ConcurrentHashMap<>();
 
-  /** Adds {@code reports}, whose ages were measured at or after the monotonic time {@code requestNanos}. */
+  /**
+   * Adds {@code reports}, whose ages were measured at or after the monotonic time {@code
+   * requestNanos}.
+   */
   public void mergeReports(UUID successorId, Map<String, AgedStage> reports, long requestNanos) {
     reports.forEach((name, report) ->
         reportsByNode.merge(

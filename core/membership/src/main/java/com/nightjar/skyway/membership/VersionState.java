@@ -1,6 +1,7 @@
 package com.nightjar.skyway.membership;
 
 import com.nightjar.skyway.model.Configuration;
+
 /**
  * What a node's disk records of the cluster version.
  *
@@ -21,9 +22,12 @@ public record VersionState(int active, int pinned, long baseVersion) {
     return new VersionState(Math.max(active, version), Math.max(pinned, version), baseVersion);
   }
 
-  /** Prepares for an edit that raises the configuration {@code editBaseVersion} to {@code version}. */
+  /**
+   * Prepares for an edit that raises the configuration {@code editBaseVersion} to {@code version}.
+   */
   public VersionState pinVersion(int version, long editBaseVersion) {
-    return new VersionState(active, Math.max(pinned, version), Math.max(baseVersion, editBaseVersion));
+    return new VersionState(
+        active, Math.max(pinned, version), Math.max(baseVersion, editBaseVersion));
   }
 
   /** Activates what {@code configuration} has finalized, and removes a pin that it has consumed. */

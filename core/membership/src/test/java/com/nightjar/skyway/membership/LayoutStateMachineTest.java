@@ -1,5 +1,7 @@
 package com.nightjar.skyway.membership;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.AirspaceConfig;
 import com.nightjar.skyway.model.Configuration;
@@ -13,16 +15,36 @@ import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class LayoutStateMachineTest {
   private static final long SECOND_NANOS = 1_000_000_000;
   private static final Airspace AIRSPACE = new Airspace(AirspaceConfig.DEFAULT);
   private static final Layout FIRST =
-      new Layout(0, new UUID(0, 0), null, null, List.of(), createTopology("a", "b", "c"), ShardMap.createHashed(1, AIRSPACE), AIRSPACE, Positions.ORIGIN, null);
+      new Layout(
+          0,
+          new UUID(0, 0),
+          null,
+          null,
+          List.of(),
+          createTopology("a", "b", "c"),
+          ShardMap.createHashed(1, AIRSPACE),
+          AIRSPACE,
+          Positions.ORIGIN,
+          null);
   private static final Layout SECOND =
-      FIRST.createSuccessor(new LayoutChange(new UUID(0, 1), FIRST.id(), createTopology("a", "b", "d"), FIRST.shardMap(), List.of(), Positions.ORIGIN, Positions.ORIGIN));
-  private static final ClusterLayouts PREPARED = new ClusterLayouts(FIRST.id(), FIRST, SECOND, Set.of());
-  private static final LayoutAction COMPLETION = new LayoutAction.StoreLayouts(PREPARED.completeChange());
+      FIRST.createSuccessor(
+          new LayoutChange(
+              new UUID(0, 1),
+              FIRST.id(),
+              createTopology("a", "b", "d"),
+              FIRST.shardMap(),
+              List.of(),
+              Positions.ORIGIN,
+              Positions.ORIGIN));
+  private static final ClusterLayouts PREPARED =
+      new ClusterLayouts(FIRST.id(), FIRST, SECOND, Set.of());
+  private static final LayoutAction COMPLETION =
+      new LayoutAction.StoreLayouts(PREPARED.completeChange());
 
   private final StageReports reports = new StageReports();
 
@@ -32,9 +54,13 @@ class LayoutStateMachineTest {
     addReport("b", Stage.ACTIVE, 29);
     addReport("d", Stage.COPYING, 29);
 
-    assertThat(node.handleTick(createObservation(29, Stage.ACTIVE), false)).doesNotContain(COMPLETION);
+    assertThat(node.handleTick(createObservation(29, Stage.ACTIVE), false))
+        .doesNotContain(COMPLETION);
     assertThat(node.handleTick(createObservation(31, Stage.ACTIVE), false))
-        .startsWith(COMPLETION, new LayoutAction.RunReplicas(List.of(SECOND)), new LayoutAction.DeletePredecessors());
+        .startsWith(
+            COMPLETION,
+            new LayoutAction.RunReplicas(List.of(SECOND)),
+            new LayoutAction.DeletePredecessors());
   }
 
   @Test
@@ -42,7 +68,8 @@ class LayoutStateMachineTest {
     LayoutStateMachine node = new LayoutStateMachine("a", PREPARED, reports, 0);
     addReport("b", Stage.ACTIVE, 0);
 
-    assertThat(node.handleTick(createObservation(11, Stage.ACTIVE), false)).doesNotContain(COMPLETION);
+    assertThat(node.handleTick(createObservation(11, Stage.ACTIVE), false))
+        .doesNotContain(COMPLETION);
   }
 
   @Test
@@ -51,7 +78,8 @@ class LayoutStateMachineTest {
 
     assertThat(node.receiveLayouts(PREPARED.completeChange(), createObservation(1, Stage.COPYING)))
         .containsExactly(COMPLETION, new LayoutAction.RunReplicas(List.of(SECOND)));
-    assertThat(node.handleTick(createObservation(2, Stage.ACTIVE), false)).contains(new LayoutAction.DeletePredecessors());
+    assertThat(node.handleTick(createObservation(2, Stage.ACTIVE), false))
+        .contains(new LayoutAction.DeletePredecessors());
   }
 
   @Test
@@ -69,21 +97,35 @@ class LayoutStateMachineTest {
     node.requestDrain(SECOND.id());
     addReport("a", Stage.FOLLOWING, 0);
 
-    assertThat(node.handleTick(createObservation(1, null), false)).contains(new LayoutAction.SetApiOpen(false));
-    assertThat(node.handleTick(createObservation(11, null), false)).contains(new LayoutAction.SetApiOpen(true));
+    assertThat(node.handleTick(createObservation(1, null), false))
+        .contains(new LayoutAction.SetApiOpen(false));
+    assertThat(node.handleTick(createObservation(11, null), false))
+        .contains(new LayoutAction.SetApiOpen(true));
   }
 
   private void addReport(String nodeName, Stage stage, long timeSeconds) {
-    reports.mergeReports(SECOND.id(), Map.of(nodeName, new StageReports.AgedStage(stage, 0)), timeSeconds * SECOND_NANOS);
+    reports.mergeReports(
+        SECOND.id(),
+        Map.of(nodeName, new StageReports.AgedStage(stage, 0)),
+        timeSeconds * SECOND_NANOS);
   }
 
   private static Observation createObservation(long timeSeconds, @Nullable Stage stage) {
-    return new Observation(timeSeconds * SECOND_NANOS, Positions.ORIGIN, Configuration.INITIAL, stage == null ? Map.of() : Map.of(SECOND.id(), stage), true, true, false);
+    return new Observation(
+        timeSeconds * SECOND_NANOS,
+        Positions.ORIGIN,
+        Configuration.INITIAL,
+        stage == null ? Map.of() : Map.of(SECOND.id(), stage),
+        true,
+        true,
+        false);
   }
 
   private static Topology createTopology(String... names) {
     return new Topology(
         Stream.of(names).map(name -> new Topology.Region(name, 0, 0)).toList(),
-        Stream.of(names).map(name -> new Topology.Node(name, name, 0, name, 7000, 8000, 0)).toList());
+        Stream.of(names)
+            .map(name -> new Topology.Node(name, name, 0, name, 7000, 8000, 0))
+            .toList());
   }
 }

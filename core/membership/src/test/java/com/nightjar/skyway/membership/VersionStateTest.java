@@ -1,5 +1,7 @@
 package com.nightjar.skyway.membership;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.AirspaceConfig;
 import com.nightjar.skyway.model.Configuration;
@@ -12,7 +14,7 @@ import com.nightjar.skyway.model.VersionEdit;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class VersionStateTest {
   private static final VersionState PINNED = VersionState.ofActive(4).pinVersion(5, 1);
   private static final ConfigurationEdit OTHER_EDIT = OperatorSettings.createDefault("acme");
@@ -29,7 +31,8 @@ class VersionStateTest {
 
   @Test
   void delayedRequestDoesNotShortenPin() {
-    assertThat(PINNED.pinVersion(5, 0).applyConfiguration(createConfiguration(OTHER_EDIT))).isEqualTo(PINNED);
+    assertThat(PINNED.pinVersion(5, 0).applyConfiguration(createConfiguration(OTHER_EDIT)))
+        .isEqualTo(PINNED);
   }
 
   @Test
@@ -52,10 +55,14 @@ class VersionStateTest {
   @Test
   void objectsToFinalizationUnlessUpgradedServingAndInAgreement() {
     assertThat(new VersionReport(4, 4, 5, true, false, List.of()).findObjection("a", 5)).isNull();
-    assertThat(new VersionReport(4, 4, 4, true, false, List.of()).findObjection("a", 5)).hasMessageContaining("upgrade it first");
-    assertThat(new VersionReport(4, 4, 5, true, false, List.of("b")).findObjection("a", 5)).hasMessageContaining("differs from that of b");
-    assertThat(new VersionReport(4, 4, 5, true, true, List.of()).findObjection("a", 5)).hasMessageContaining("layout change");
-    assertThat(new VersionReport(4, 4, 5, false, false, List.of()).findObjection("a", 5)).hasMessageContaining("does not serve");
+    assertThat(new VersionReport(4, 4, 4, true, false, List.of()).findObjection("a", 5))
+        .hasMessageContaining("upgrade it first");
+    assertThat(new VersionReport(4, 4, 5, true, false, List.of("b")).findObjection("a", 5))
+        .hasMessageContaining("differs from that of b");
+    assertThat(new VersionReport(4, 4, 5, true, true, List.of()).findObjection("a", 5))
+        .hasMessageContaining("layout change");
+    assertThat(new VersionReport(4, 4, 5, false, false, List.of()).findObjection("a", 5))
+        .hasMessageContaining("does not serve");
   }
 
   static Configuration createConfiguration(ConfigurationEdit... edits) {
@@ -63,7 +70,9 @@ class VersionStateTest {
     List<Configuration.Version> versions = new ArrayList<>();
     for (ConfigurationEdit edit : edits) {
       Plan plan = new ConfigurationChange(versions.size(), edit).toPlan("authority", "change");
-      versions.add(Configuration.Version.of(PlanCodec.encodePlan(plan, airspace).id(), plan, versions.size() + 1L, 0));
+      versions.add(
+          Configuration.Version.of(
+              PlanCodec.encodePlan(plan, airspace).id(), plan, versions.size() + 1L, 0));
     }
     return new Configuration(versions);
   }

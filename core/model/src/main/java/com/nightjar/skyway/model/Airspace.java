@@ -40,9 +40,9 @@ public final class Airspace {
   private final Map<String, CorridorIndex> corridorByName = new HashMap<>();
 
   /** Only the constructor changes it. */
-private int corridorCellCount;
+  private int corridorCellCount;
 
-/** Validates {@code config}, and raises {@link RequestException} for an invalid field. */
+  /** Validates {@code config}, and raises {@link RequestException} for an invalid field. */
   public Airspace(AirspaceConfig config) {
     this.config = config;
     PlanValidator.requireRange("cell_resolution", config.cellResolution(), 0, Cells.MAX_RESOLUTION);
@@ -221,7 +221,7 @@ private int corridorCellCount;
           getNetworkName(corridor.networkIndex()));
     }
     corridors.add(corridor);
-corridorCellCount++;
+    corridorCellCount++;
     long path = Cells.getPath(cell, config.cellResolution());
     corridorFilter[getFilterIndex(path)] |= 1L << path;
     networkByCell.put(cell, corridor.networkIndex());

@@ -51,7 +51,7 @@ public final class Configuration {
 
   private final List<Version> versions;
   private final DamagedZones damagedZones;
-private final int finalizedClusterVersion;
+  private final int finalizedClusterVersion;
   private final Set<PlanId> replacedLostIds = new HashSet<>();
   private final Map<String, OperatorSettings> settingsByOperator = new LinkedHashMap<>();
 

@@ -14,7 +14,7 @@ public sealed interface ConfigurationEdit
         RetentionEdit,
         DamagedZones,
         HandoverAnnouncement,
-VersionEdit {
+        VersionEdit {
   /** The kinds of edits. The ordinals are stored. */
   @SuppressWarnings("ImmutableEnumChecker") // The readers have no state.
   enum Kind {
@@ -26,7 +26,7 @@ VersionEdit {
     LAYOUT(LayoutEdit.class, LayoutEdit::readFrom),
     DAMAGED_ZONES(DamagedZones.class, DamagedZones::readFrom),
     HANDOVER_ANNOUNCEMENT(HandoverAnnouncement.class, HandoverAnnouncement::readFrom),
-CLUSTER_VERSION(VersionEdit.class, VersionEdit::readFrom);
+    CLUSTER_VERSION(VersionEdit.class, VersionEdit::readFrom);
 
     public static final List<Kind> ALL = List.of(values());
 

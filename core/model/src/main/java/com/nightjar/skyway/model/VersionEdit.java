@@ -16,6 +16,7 @@ public record VersionEdit(int number) implements ConfigurationEdit {
 
   @Override
   public void validateEdit(Airspace airspace) {
-    PlanValidator.requireRange("cluster_version.number", number, ClusterVersion.FIRST_NUMBER, Short.MAX_VALUE);
+    PlanValidator.requireRange(
+        "cluster_version.number", number, ClusterVersion.FIRST_NUMBER, Short.MAX_VALUE);
   }
 }

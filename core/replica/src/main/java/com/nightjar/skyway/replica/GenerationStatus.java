@@ -1,6 +1,5 @@
 package com.nightjar.skyway.replica;
 
-import com.nightjar.skyway.api.LayoutProgress;
 import com.nightjar.skyway.membership.Stage;
 import com.nightjar.skyway.model.Positions;
 import org.jspecify.annotations.Nullable;
@@ -51,12 +50,12 @@ public record GenerationStatus(
   }
 
   public Stage getStage() {
-return switch (phase) {
-      case COPYING, ABANDONED -> LayoutProgress.Stage.COPYING;
-      case FOLLOWING -> LayoutProgress.Stage.FOLLOWING;
+    return switch (phase) {
+      case COPYING, ABANDONED -> Stage.COPYING;
+      case FOLLOWING -> Stage.FOLLOWING;
       // A known end says nothing of the stores.
-      case STARTING, STARTED, ENDING, ENDED -> LayoutProgress.Stage.STARTING;
-      case ACTIVE -> LayoutProgress.Stage.ACTIVE;
+      case STARTING, STARTED, ENDING, ENDED -> Stage.STARTING;
+      case ACTIVE -> Stage.ACTIVE;
     };
-}
+  }
 }

@@ -2,12 +2,12 @@ package com.nightjar.skyway.replica;
 
 import com.nightjar.skyway.membership.Observation;
 import com.nightjar.skyway.membership.Stage;
-import com.nightjar.skyway.replication.ReplicationStatus;
-import java.util.Map;
-import java.util.UUID;
 import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.replication.OperatorStatement;
+import com.nightjar.skyway.replication.ReplicationStatus;
+import java.util.Map;
+import java.util.UUID;
 
 /** What the APIs call. The runtime implements it, thread-safely and without blocking. */
 public interface ReplicaService {
@@ -77,6 +77,13 @@ public interface ReplicaService {
   /** Returns the input of the node's layout logic. */
   default Observation createObservation(long nowNanos, Map<UUID, Stage> stagesByLayout) {
     ReplicationStatus status = getStatus().replication();
-    return new Observation(nowNanos, getConfigurationThrough(), getConfiguration(), stagesByLayout, status.isVoting(), status.hasMajority(), getGenerationStatus().hasKnownEnd());
+    return new Observation(
+        nowNanos,
+        getConfigurationThrough(),
+        getConfiguration(),
+        stagesByLayout,
+        status.isVoting(),
+        status.hasMajority(),
+        getGenerationStatus().hasKnownEnd());
   }
 }

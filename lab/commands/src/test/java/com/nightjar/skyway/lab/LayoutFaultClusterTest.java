@@ -3,12 +3,12 @@ package com.nightjar.skyway.lab;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.nightjar.skyway.membership.ClusterLayouts;
 import com.nightjar.skyway.api.LayoutStep;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.RecoveryAnswer;
 import com.nightjar.skyway.api.RecoveryStatement;
 import com.nightjar.skyway.client.SkywayClient;
+import com.nightjar.skyway.membership.ClusterLayouts;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;

@@ -1,8 +1,6 @@
 package com.nightjar.skyway.simulator;
 
 import com.nightjar.skyway.membership.ClusterLayouts;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.model.ConfigurationEdit;
@@ -18,10 +16,15 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Takes the steps of {@code skyway layout change}. Each machine's {@link SimulatedLayoutManager} decides the rest. */
+/**
+ * Takes the steps of {@code skyway layout change}. Each machine's {@link SimulatedLayoutManager}
+ * decides the rest.
+ */
 final class LayoutChange {
   private static final long POLL_INTERVAL_MICROS = 200_000;
 
@@ -41,8 +44,8 @@ final class LayoutChange {
   private Decision decision = Decision.HAND_OVER;
   private final List<SimulatedNode> unmarkedNodes;
   private final List<SimulatedLayoutManager> managers = new ArrayList<>();
-private @Nullable ClusterLayouts outcome;
-private boolean isReady;
+  private @Nullable ClusterLayouts outcome;
+  private boolean isReady;
   private boolean isAnnounced;
   private boolean isFinished;
 
@@ -75,10 +78,13 @@ private boolean isReady;
     unmarkedNodes = new ArrayList<>(successor.getNodes());
     unmarkedNodes.removeIf(node -> !newMachines.contains(node.getMachine()));
     newMachines.forEach(SimulatedMachine::startMachine);
-    ClusterLayouts layouts = new ClusterLayouts(new UUID(0, 0), predecessor.createLayout(), successor.createLayout(), Set.of());
+    ClusterLayouts layouts =
+        new ClusterLayouts(
+            new UUID(0, 0), predecessor.createLayout(), successor.createLayout(), Set.of());
     for (SimulatedMachine machine : cluster.getMachines()) {
       if (!machine.getNodes().isEmpty()) {
-        managers.add(new SimulatedLayoutManager(cluster, machine, layouts, managers, this::recordOutcome));
+        managers.add(
+            new SimulatedLayoutManager(cluster, machine, layouts, managers, this::recordOutcome));
       }
     }
     cluster.getLoop().scheduleTask(0, this::runNextStep);
@@ -131,8 +137,8 @@ private boolean isReady;
       isFinished = managers.stream().noneMatch(SimulatedLayoutManager::isPending);
       if (isFinished) {
         stopManagers();
-// A stopped machine finds the outcome in its cluster directory.
-managers.forEach(manager -> manager.retainReplicas(layouts.listLayouts()));
+        // A stopped machine finds the outcome in its cluster directory.
+        managers.forEach(manager -> manager.retainReplicas(layouts.listLayouts()));
       } else {
         cluster.getLoop().scheduleTask(POLL_INTERVAL_MICROS, this::runNextStep);
       }
@@ -196,11 +202,15 @@ managers.forEach(manager -> manager.retainReplicas(layouts.listLayouts()));
     Configuration configuration = process.getRegistry().getConfiguration();
     if (LayoutEdit.isAbandoned(configuration, predecessor.getId(), successor.getId())) {
       return;
-}
-if (decision == Decision.BOTH
+    }
+    if (decision == Decision.BOTH
         || LayoutEdit.findHandover(configuration, predecessor.getId()) == null) {
       LayoutEdit edit = new LayoutEdit(predecessor.getId(), successor.getId(), isAbandonment);
-      if (isAbandonment || managers.stream().anyMatch(manager -> manager.getMachine().equals(node.getMachine()) && manager.acceptsHandover(configuration.getVersion(), edit))) {
+      if (isAbandonment
+          || managers.stream()
+              .anyMatch(manager ->
+                  manager.getMachine().equals(node.getMachine())
+                      && manager.acceptsHandover(configuration.getVersion(), edit))) {
         submitChange(node, configuration, edit);
       }
     }
@@ -239,9 +249,9 @@ if (decision == Decision.BOTH
 
   private void recordOutcome(ClusterLayouts layouts) {
     if (layouts.successor() != null) {
- return;
-}
- if (outcome == null) {
+      return;
+    }
+    if (outcome == null) {
       outcome = layouts;
       if (layouts.current().id().toString().equals(successor.getId())) {
         predecessor.markDeleted();
@@ -250,7 +260,8 @@ if (decision == Decision.BOTH
         successor.markDeleted();
       }
     } else if (!outcome.current().id().equals(layouts.current().id())) {
-      throw new IllegalStateException("one node has completed the layout change, and another has abandoned it");
+      throw new IllegalStateException(
+          "one node has completed the layout change, and another has abandoned it");
     }
   }
 }

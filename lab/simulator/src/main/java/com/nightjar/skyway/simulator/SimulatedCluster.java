@@ -97,7 +97,10 @@ final class SimulatedCluster {
 
   /** Returns the nodes of the current generation and of its successor. */
   List<SimulatedNode> listAllNodes() {
-    return machines.stream().flatMap(machine -> machine.getNodes().stream()).filter(node -> !node.getGeneration().isDeleted()).toList();
+    return machines.stream()
+        .flatMap(machine -> machine.getNodes().stream())
+        .filter(node -> !node.getGeneration().isDeleted())
+        .toList();
   }
 
   SimulationConfig getConfig() {

@@ -1,7 +1,6 @@
 package com.nightjar.skyway.simulator;
 
 import com.nightjar.skyway.membership.Layout;
-import java.util.UUID;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.replica.Generation;
 import com.nightjar.skyway.replica.MessageCategory;
@@ -10,6 +9,7 @@ import com.nightjar.skyway.replication.RecoveryConfig;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 
 /** One layout of a simulated cluster, with a node on each of its machines. */
 final class SimulatedGeneration {
@@ -20,7 +20,7 @@ final class SimulatedGeneration {
   private final DurabilityChecker durability;
   private final SimulatedLinks links;
   private final List<SimulatedNode> nodes = new ArrayList<>();
-private boolean isDeleted;
+  private boolean isDeleted;
 
   /** {@code machines} are in the order of the node indexes. */
   SimulatedGeneration(
@@ -63,7 +63,15 @@ private boolean isDeleted;
   Layout createLayout() {
     List<Topology.Node> members = new ArrayList<>();
     for (Topology.Node node : topology.nodes()) {
-      members.add(new Topology.Node(nodes.get(members.size()).getMachine().getName(), node.region(), node.shard(), node.host(), node.peerPort(), node.apiPort(), 0));
+      members.add(
+          new Topology.Node(
+              nodes.get(members.size()).getMachine().getName(),
+              node.region(),
+              node.shard(),
+              node.host(),
+              node.peerPort(),
+              node.apiPort(),
+              0));
     }
     return new Layout(
         cluster.getGenerations().indexOf(this),
@@ -78,7 +86,9 @@ private boolean isDeleted;
         null);
   }
 
-  /** Records that some machine has deleted this generation. The others follow when they hear of it. */
+  /**
+   * Records that some machine has deleted this generation. The others follow when they hear of it.
+   */
   void markDeleted() {
     isDeleted = true;
   }

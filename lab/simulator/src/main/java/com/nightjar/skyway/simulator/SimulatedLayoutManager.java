@@ -21,12 +21,14 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+
 /** Runs one machine's {@link LayoutStateMachine} during one layout change. */
 final class SimulatedLayoutManager {
   private static final long TICK_MICROS = LayoutStateMachine.TICK_INTERVAL.toNanos() / 1000;
 
   /** What a crash discards. Each start of the machine has another {@code router}. */
-  private record Memory(GenerationRouter router, LayoutStateMachine stateMachine, StageReports reports) {}
+  private record Memory(
+      GenerationRouter router, LayoutStateMachine stateMachine, StageReports reports) {}
 
   private final SimulatedCluster cluster;
   private final SimulatedMachine machine;
@@ -36,7 +38,12 @@ final class SimulatedLayoutManager {
   private @Nullable Memory memory;
   private boolean isStopped;
 
-  SimulatedLayoutManager(SimulatedCluster cluster, SimulatedMachine machine, ClusterLayouts layouts, List<SimulatedLayoutManager> allManagers, Consumer<ClusterLayouts> storeListener) {
+  SimulatedLayoutManager(
+      SimulatedCluster cluster,
+      SimulatedMachine machine,
+      ClusterLayouts layouts,
+      List<SimulatedLayoutManager> allManagers,
+      Consumer<ClusterLayouts> storeListener) {
     this.cluster = cluster;
     this.machine = machine;
     this.allManagers = allManagers;
@@ -55,16 +62,17 @@ final class SimulatedLayoutManager {
   }
 
   void stopManager() {
-isStopped = true;
-}
+    isStopped = true;
+  }
 
-/** Returns whether the node's API would file {@code handover}. */
+  /** Returns whether the node's API would file {@code handover}. */
   boolean acceptsHandover(long baseVersion, LayoutEdit handover) {
     if (!(findMemory() instanceof Memory running)) {
       return false;
     }
     try {
-      HandoverCheck.checkHandover(baseVersion, handover, storedLayouts, running.reports(), createObservation(running));
+      HandoverCheck.checkHandover(
+          baseVersion, handover, storedLayouts, running.reports(), createObservation(running));
       return true;
     } catch (RequestException _) {
       return false;
@@ -77,14 +85,21 @@ isStopped = true;
       memory = null;
     } else if (memory == null || !memory.router().equals(router)) {
       StageReports reports = new StageReports();
-      memory = new Memory(router, new LayoutStateMachine(machine.getName(), storedLayouts, reports, getNowNanos()), reports);
+      memory =
+          new Memory(
+              router,
+              new LayoutStateMachine(machine.getName(), storedLayouts, reports, getNowNanos()),
+              reports);
     }
     return memory;
   }
 
   private void runTick() {
     if (findMemory() instanceof Memory running) {
-      runActions(running.stateMachine().handleTick(createObservation(running), /* isPollRequested= */ false));
+      runActions(
+          running
+              .stateMachine()
+              .handleTick(createObservation(running), /* isPollRequested= */ false));
     }
     if (!isStopped) {
       cluster.getLoop().scheduleTask(TICK_MICROS, this::runTick);
@@ -109,7 +124,8 @@ isStopped = true;
 
   void retainReplicas(List<Layout> layouts) {
     for (SimulatedNode node : List.copyOf(machine.getNodes())) {
-      if (layouts.stream().noneMatch(layout -> layout.id().toString().equals(node.getGeneration().getId()))) {
+      if (layouts.stream()
+          .noneMatch(layout -> layout.id().toString().equals(node.getGeneration().getId()))) {
         machine.removeNode(node);
       }
     }
@@ -121,25 +137,38 @@ isStopped = true;
     long requestNanos = getNowNanos();
     for (int index = 0; index < peerCount && !peers.isEmpty(); index++) {
       SimulatedLayoutManager peer = peers.remove(cluster.getRandom().nextInt(peers.size()));
-      sendMessage(peer, peerMemory -> {
-        ClusterLayouts layouts = peer.storedLayouts;
-        Map<String, StageReports.AgedStage> reports = peerMemory.reports().listReports(layouts.findSuccessorId(), getNowNanos());
-        peer.sendMessage(this, running -> {
-          if (layouts.findSuccessorId() instanceof UUID successorId) {
-            running.reports().mergeReports(successorId, reports, requestNanos);
-          }
-          runActions(running.stateMachine().receiveLayouts(layouts, createObservation(running)));
-        });
-      });
+      sendMessage(
+          peer,
+          peerMemory -> {
+            ClusterLayouts layouts = peer.storedLayouts;
+            Map<String, StageReports.AgedStage> reports =
+                peerMemory.reports().listReports(layouts.findSuccessorId(), getNowNanos());
+            peer.sendMessage(
+                this,
+                running -> {
+                  if (layouts.findSuccessorId() instanceof UUID successorId) {
+                    running.reports().mergeReports(successorId, reports, requestNanos);
+                  }
+                  runActions(
+                      running.stateMachine().receiveLayouts(layouts, createObservation(running)));
+                });
+          });
     }
   }
 
   private void sendMessage(SimulatedLayoutManager receiver, Consumer<Memory> onDelivery) {
-    cluster.getNetwork().sendMessage(machine, receiver.machine, MessageCategory.SNAPSHOT, ByteBuffer.allocate(0), _ -> {
-      if (receiver.findMemory() instanceof Memory running) {
-        onDelivery.accept(running);
-      }
-    });
+    cluster
+        .getNetwork()
+        .sendMessage(
+            machine,
+            receiver.machine,
+            MessageCategory.SNAPSHOT,
+            ByteBuffer.allocate(0),
+            _ -> {
+              if (receiver.findMemory() instanceof Memory running) {
+                onDelivery.accept(running);
+              }
+            });
   }
 
   private Observation createObservation(Memory running) {

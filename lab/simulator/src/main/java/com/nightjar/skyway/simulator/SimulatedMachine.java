@@ -34,10 +34,10 @@ final class SimulatedMachine {
   }
 
   String getName() {
-return "machine-" + index;
-}
+    return "machine-" + index;
+  }
 
-/** Returns a number that, unlike a topology's region index, no layout change alters. */
+  /** Returns a number that, unlike a topology's region index, no layout change alters. */
   int getRegion() {
     return region;
   }

@@ -416,8 +416,8 @@ final class LayoutScheduleTest {
     ScriptedCluster script = new ScriptedCluster(3, 1);
     LayoutChange change = prepareChange(script, 3, 2);
     change.stopManagers();
-SimulatedNode node = script.getNode(0, 0);
-for (int version = 1; version < 3; version++) {
+    SimulatedNode node = script.getNode(0, 0);
+    for (int version = 1; version < 3; version++) {
       LayoutEdit edit =
           new LayoutEdit(node.getGeneration().getId(), change.getSuccessor().getId(), version == 1);
       assertThat(

@@ -143,7 +143,8 @@ final class ReplicaScheduleTest {
     assertThat(diverging.cluster.getNodes())
         .map(SimulatedNode::isServing)
         .containsExactly(false, true, true, true, true);
-    assertThat(diverging.getNode(0, 1).getProcess().getRegistry().listDifferingNodes()).containsExactly("region-0-0");
+    assertThat(diverging.getNode(0, 1).getProcess().getRegistry().listDifferingNodes())
+        .containsExactly("region-0-0");
 
     diverging.getNode(0, 0).crashNode();
     diverging.getNode(0, 4).crashNode();

@@ -1,8 +1,8 @@
 package com.nightjar.skyway.api;
 
-import com.nightjar.skyway.membership.Layout;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import com.nightjar.skyway.membership.Layout;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Topology;
@@ -64,7 +64,6 @@ public record ClusterAnswer(
   public UUID resolveSessionKey() {
     return Layout.resolveSessionKey(sessionKey, topology);
   }
-
 
   /** Omits the partitions of a single shard, which do not affect routing. */
   public ClusterAnswer {

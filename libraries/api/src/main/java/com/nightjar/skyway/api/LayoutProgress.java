@@ -27,7 +27,6 @@ public record LayoutProgress(
   /** What the serving generation occupies, and what is left beside all generations. */
   public record Usage(long indexBytes, long freeMemoryBytes, long storeBytes, long freeDiskBytes) {}
 
-
   /** {@code copiedThrough} is the time of the position through which it has the plans. */
   public record Replica(Stage stage, Instant copiedThrough, RecoveryAnswer recovery) {}
 }

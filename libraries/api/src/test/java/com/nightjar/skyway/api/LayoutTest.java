@@ -1,13 +1,13 @@
 package com.nightjar.skyway.api;
 
-import com.nightjar.skyway.membership.CorridorAdditions;
-import com.nightjar.skyway.membership.LayoutChange;
-import com.nightjar.skyway.membership.ClusterLayouts;
-import com.nightjar.skyway.membership.Layout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.nightjar.skyway.membership.ClusterLayouts;
+import com.nightjar.skyway.membership.CorridorAdditions;
+import com.nightjar.skyway.membership.Layout;
+import com.nightjar.skyway.membership.LayoutChange;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.AirspaceConfig;
 import com.nightjar.skyway.model.AirspaceConfig.Corridor;
@@ -49,8 +49,7 @@ class LayoutTest {
   @Test
   void listsNodesOfBothLayoutsAsGateways() {
     Layout successor = createSuccessor(createTopology(2, "d", "c", "b"));
-    assertThat(successor.sessionKey())
-        .isEqualTo(Layout.resolveSessionKey(null, first.topology()));
+    assertThat(successor.sessionKey()).isEqualTo(Layout.resolveSessionKey(null, first.topology()));
     assertThat(successor.gatewayNodes()).containsExactly(1, 2);
     assertThat(successor.hasMajorities(Set.of("d-0", "c-0", "b-0", "d-1"))).isFalse();
     assertThat(successor.hasMajorities(Set.of("d-0", "c-0", "b-1", "d-1"))).isTrue();

@@ -1,6 +1,5 @@
 package com.nightjar.skyway.replica.partition;
 
-import com.nightjar.skyway.replica.status.StatusRegistry;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.StateSummary;
 import com.nightjar.skyway.replica.ReplicaConfig;
@@ -8,6 +7,7 @@ import com.nightjar.skyway.replica.message.PartitionMessage;
 import com.nightjar.skyway.replica.peer.Outbox;
 import com.nightjar.skyway.replica.status.Counter;
 import com.nightjar.skyway.replica.status.Counters;
+import com.nightjar.skyway.replica.status.StatusRegistry;
 import com.nightjar.skyway.storage.DeferredAttempt;
 import com.nightjar.skyway.storage.PlanStore;
 import java.util.BitSet;
@@ -33,7 +33,7 @@ final class DigestMonitor {
   private final PartitionHealth health;
   private final Outbox outbox;
   private final Counters counters;
-private final StatusRegistry registry;
+  private final StatusRegistry registry;
   private final TreeMap<Integer, PartitionMessage.Digest> uncheckedReportsByRegion =
       new TreeMap<>();
   private final BitSet differingRegions = new BitSet();
@@ -47,8 +47,9 @@ private final StatusRegistry registry;
       PlanStore store,
       PartitionHealth health,
       Outbox outbox,
-      Counters counters, StatusRegistry registry) {
-this.registry = registry;
+      Counters counters,
+      StatusRegistry registry) {
+    this.registry = registry;
     this.config = config;
     this.partition = partition;
     this.store = store;

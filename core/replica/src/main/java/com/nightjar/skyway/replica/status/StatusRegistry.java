@@ -1,6 +1,5 @@
 package com.nightjar.skyway.replica.status;
 
-import java.util.BitSet;
 import com.nightjar.skyway.engine.EngineStatistics;
 import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.Positions;
@@ -14,6 +13,7 @@ import com.nightjar.skyway.replica.WorkerLayout;
 import com.nightjar.skyway.replication.ReplicationStatus;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -174,12 +174,17 @@ public final class StatusRegistry {
   }
 
   public void publishDifferingRegions(int partition, BitSet regions) {
-    differingNodesByPartition.put(partition, regions.stream().mapToObj(config.listPeerNames()::get).toList());
+    differingNodesByPartition.put(
+        partition, regions.stream().mapToObj(config.listPeerNames()::get).toList());
   }
 
   /** Returns the nodes whose last comparable digest of some partition differed from this node's. */
   public List<String> listDifferingNodes() {
-    return differingNodesByPartition.values().stream().flatMap(List::stream).distinct().sorted().toList();
+    return differingNodesByPartition.values().stream()
+        .flatMap(List::stream)
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   public PartitionProgress getProgress(int partition) {

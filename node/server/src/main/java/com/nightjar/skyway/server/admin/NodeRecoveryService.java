@@ -1,8 +1,8 @@
 package com.nightjar.skyway.server.admin;
 
-import com.nightjar.skyway.membership.Layout;
 import com.nightjar.skyway.api.RecoveryAnswer;
 import com.nightjar.skyway.api.RecoveryStatement;
+import com.nightjar.skyway.membership.Layout;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.replica.ReplicaService;

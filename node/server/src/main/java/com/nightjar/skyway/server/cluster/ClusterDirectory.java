@@ -1,13 +1,13 @@
 package com.nightjar.skyway.server.cluster;
 
-import com.nightjar.skyway.model.ClusterVersion;
 import com.nightjar.skyway.api.AirspaceJson;
-import com.nightjar.skyway.membership.ClusterLayouts;
 import com.nightjar.skyway.api.JsonOutput;
-import com.nightjar.skyway.membership.Layout;
 import com.nightjar.skyway.api.ShardMapJson;
 import com.nightjar.skyway.api.TopologyJson;
+import com.nightjar.skyway.membership.ClusterLayouts;
+import com.nightjar.skyway.membership.Layout;
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.ClusterVersion;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.ShardMap;
@@ -61,7 +61,9 @@ public final class ClusterDirectory {
     requireUsableNodes(topology);
     ClusterLayouts layouts = createFirstLayouts(UUID.randomUUID(), topology, airspace, shardMap);
     ClusterManifest manifest =
-        new ClusterManifest(ClusterVersion.LATEST.getNumber(), layouts.clusterId(),
+        new ClusterManifest(
+            ClusterVersion.LATEST.getNumber(),
+            layouts.clusterId(),
             isSecure,
             hashLayout(layouts.current()),
             ClusterOrigin.EMPTY,
@@ -141,7 +143,9 @@ public final class ClusterDirectory {
   private ClusterManifest writeManifest(
       ClusterOrigin origin, UUID sessionKey, Instant firstStartDeadline) throws IOException {
     ClusterManifest newManifest =
-        new ClusterManifest(getInitialVersion(), getClusterId(),
+        new ClusterManifest(
+            getInitialVersion(),
+            getClusterId(),
             isSecure(),
             manifest.configurationHash(),
             origin,

@@ -1,8 +1,8 @@
 package com.nightjar.skyway.server.cluster;
 
-import com.nightjar.skyway.model.ClusterVersion;
 import com.nightjar.skyway.api.JsonInput;
 import com.nightjar.skyway.api.JsonOutput;
+import com.nightjar.skyway.model.ClusterVersion;
 import com.nightjar.skyway.model.RequestException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -22,14 +22,14 @@ import org.jspecify.annotations.Nullable;
  * @param firstStartDeadline see {@link ClusterDirectory#getFirstStartDeadline}
  */
 record ClusterManifest(
-int formatVersion,
+    int formatVersion,
     UUID clusterId,
     boolean isSecure,
     long configurationHash,
     ClusterOrigin origin,
     @Nullable UUID sessionKey,
     Instant firstStartDeadline) {
-  
+
   private static final List<String> REQUIRED_FIELDS =
       List.of("format_version", "cluster_id", "secure", "configuration_hash");
   private static final List<String> FIELDS =
@@ -62,7 +62,7 @@ int formatVersion,
 
   private static ClusterManifest readManifest(JsonInput input) throws IOException {
     int formatVersion = 0;
-UUID clusterId = new UUID(0, 0);
+    UUID clusterId = new UUID(0, 0);
     boolean isSecure = true;
     long configurationHash = 0;
     ClusterOrigin origin = ClusterOrigin.EMPTY;
@@ -83,15 +83,22 @@ UUID clusterId = new UUID(0, 0);
       }
     }
     fields.requireFields(REQUIRED_FIELDS);
-    return new ClusterManifest(formatVersion, 
-        clusterId, isSecure, configurationHash, origin, sessionKey, firstStartDeadline);
+    return new ClusterManifest(
+        formatVersion,
+        clusterId,
+        isSecure,
+        configurationHash,
+        origin,
+        sessionKey,
+        firstStartDeadline);
   }
 
   private static int requireKnownVersion(int version) {
     if (version < 1 || version > ClusterVersion.LATEST.getNumber()) {
       throw RequestException.createInvalid(
-          "format_version is %d, but this program reads versions 1 to %d", version, ClusterVersion.LATEST.getNumber());
-}
-return Math.max(version, ClusterVersion.FIRST_NUMBER);
+          "format_version is %d, but this program reads versions 1 to %d",
+          version, ClusterVersion.LATEST.getNumber());
+    }
+    return Math.max(version, ClusterVersion.FIRST_NUMBER);
   }
 }

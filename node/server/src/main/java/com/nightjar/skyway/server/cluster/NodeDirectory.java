@@ -1,9 +1,9 @@
 package com.nightjar.skyway.server.cluster;
 
-import com.nightjar.skyway.membership.VersionState;
-import com.nightjar.skyway.model.ClusterVersion;
 import com.nightjar.skyway.membership.ClusterLayouts;
 import com.nightjar.skyway.membership.Layout;
+import com.nightjar.skyway.membership.VersionState;
+import com.nightjar.skyway.model.ClusterVersion;
 import com.nightjar.skyway.storage.DataDirectory;
 import com.nightjar.skyway.storage.Directories;
 import com.nightjar.skyway.storage.DurableFiles;
@@ -46,7 +46,7 @@ public record NodeDirectory(Path root) {
   /** Returns what this directory and {@code cluster} together know of the layouts. */
   public ClusterLayouts readLayouts(ClusterDirectory cluster) throws IOException {
     VersionState _ = readVersionState(cluster);
-ClusterLayouts known = cluster.getLayouts();
+    ClusterLayouts known = cluster.getLayouts();
     Optional<ClusterLayouts> stored = LayoutFile.readLayouts(root, known.clusterId());
     if (stored.isEmpty() && !listGenerationPaths().isEmpty()) {
       // The node could otherwise start a deleted generation again, and delete the current one.
@@ -68,7 +68,10 @@ ClusterLayouts known = cluster.getLayouts();
     if (state.pinned() > ClusterVersion.LATEST.getNumber()) {
       throw new IOException(
           "data directory %s needs cluster version %d, but this release supports up to %d; %s"
-              .formatted(root, state.pinned(), ClusterVersion.LATEST.getNumber(),
+              .formatted(
+                  root,
+                  state.pinned(),
+                  ClusterVersion.LATEST.getNumber(),
                   state.pinned() == state.active()
                       ? "the upgrade is finalized, so use the newer release"
                       : "start the newer release, and run 'skyway cluster finalize', or add --abort to permit a rollback"));

@@ -9,7 +9,10 @@ import java.nio.file.Path;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-/** The {@code cluster-version} file of a data directory. Every release from 0.4.0 reads this format. */
+
+/**
+ * The {@code cluster-version} file of a data directory. Every release from 0.4.0 reads this format.
+ */
 final class VersionFile {
   private static final String FILE_NAME = "cluster-version";
   private static final Pattern FIELDS =
@@ -23,17 +26,31 @@ final class VersionFile {
     String text = Files.exists(file) ? Files.readString(file, StandardCharsets.ISO_8859_1) : "";
     return Optional.of(FIELDS.matcher(text))
         .filter(Matcher::lookingAt)
-        .map(fields -> new VersionState(Integer.parseInt(fields.group(1)), Integer.parseInt(fields.group(2)), Long.parseLong(fields.group(3))))
+        .map(fields ->
+            new VersionState(
+                Integer.parseInt(fields.group(1)),
+                Integer.parseInt(fields.group(2)),
+                Long.parseLong(fields.group(3))))
         .filter(state -> formatState(state).equals(text));
   }
 
   static void writeState(Path directory, VersionState state) throws IOException {
     DurableFiles.createDirectory(directory);
-    DurableFiles.replaceFile(directory.resolve(FILE_NAME), formatState(state).getBytes(StandardCharsets.ISO_8859_1));
+    DurableFiles.replaceFile(
+        directory.resolve(FILE_NAME), formatState(state).getBytes(StandardCharsets.ISO_8859_1));
   }
 
   private static String formatState(VersionState state) {
-    String fields = "active=" + state.active() + " pinned=" + state.pinned() + " base_version=" + state.baseVersion();
-    return fields + " checksum=" + DurableFiles.computeChecksum(fields.getBytes(StandardCharsets.ISO_8859_1)) + "\n";
+    String fields =
+        "active="
+            + state.active()
+            + " pinned="
+            + state.pinned()
+            + " base_version="
+            + state.baseVersion();
+    return fields
+        + " checksum="
+        + DurableFiles.computeChecksum(fields.getBytes(StandardCharsets.ISO_8859_1))
+        + "\n";
   }
 }

@@ -1,10 +1,10 @@
 package com.nightjar.skyway.server.configuration;
 
-import com.nightjar.skyway.membership.CorridorExtensions;
 import com.nightjar.skyway.api.AirspaceJson;
 import com.nightjar.skyway.api.AppliedSet;
 import com.nightjar.skyway.api.ConfigurationAnswer;
 import com.nightjar.skyway.api.ViolationsAnswer;
+import com.nightjar.skyway.membership.CorridorExtensions;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.AirspaceRules;
 import com.nightjar.skyway.model.Configuration;
@@ -219,8 +219,12 @@ public final class ConfigurationService {
   private void authorizeChange(Caller caller, ConfigurationChange change) {
     ConfigurationEdit edit = change.edit();
     if (edit instanceof RuleEdit ruleEdit) {
-      CorridorExtensions.checkReinstatement(change.baseVersion(), ruleEdit, replica.getConfiguration(), replica.getConfigurationThrough());
-ChangeBudget.requireMemory(
+      CorridorExtensions.checkReinstatement(
+          change.baseVersion(),
+          ruleEdit,
+          replica.getConfiguration(),
+          replica.getConfigurationThrough());
+      ChangeBudget.requireMemory(
           replica.getConfiguration(),
           change.baseVersion(),
           ruleEdit,

@@ -1,15 +1,15 @@
 package com.nightjar.skyway.server.configuration;
 
-import com.nightjar.skyway.membership.VersionReport;
-import com.nightjar.skyway.model.ClusterVersion;
-import com.nightjar.skyway.model.VersionEdit;
-import com.nightjar.skyway.membership.ClusterLayouts;
-import com.nightjar.skyway.membership.Layout;
 import com.nightjar.skyway.api.LayoutProgress;
 import com.nightjar.skyway.api.LayoutStep;
+import com.nightjar.skyway.membership.ClusterLayouts;
+import com.nightjar.skyway.membership.Layout;
+import com.nightjar.skyway.membership.VersionReport;
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.ClusterVersion;
 import com.nightjar.skyway.model.LayoutEdit;
 import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.VersionEdit;
 import com.nightjar.skyway.replica.ReplicaService;
 import java.util.Map;
 import java.util.UUID;
@@ -20,7 +20,10 @@ public interface LayoutService {
   /** Returns the layout of the generation that takes requests. */
   Layout getServingLayout();
 
-  /** Returns the successor's airspace once the handover is known. It only ever gains corridors and their cells. */
+  /**
+   * Returns the successor's airspace once the handover is known. It only ever gains corridors and
+   * their cells.
+   */
   Airspace getAirspace();
 
   ClusterLayouts getLayouts();

@@ -1,10 +1,9 @@
 package com.nightjar.skyway.server.filing;
 
-import com.nightjar.skyway.model.ClusterVersion;
-import com.nightjar.skyway.model.VersionEdit;
 import com.nightjar.skyway.api.Consistency;
 import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.ClusterVersion;
 import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
@@ -16,6 +15,7 @@ import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.RetentionEdit;
 import com.nightjar.skyway.model.RuleEdit;
+import com.nightjar.skyway.model.VersionEdit;
 import com.nightjar.skyway.replica.Acknowledgement;
 import com.nightjar.skyway.replica.Submission;
 import com.nightjar.skyway.server.admission.AdmissionGate;
@@ -50,7 +50,7 @@ public final class PlanService {
   private final AdmissionGate admission;
   private final ConfigurationService configurations;
   private final RetentionGuard retention;
-private final LayoutService layouts;
+  private final LayoutService layouts;
   private final VerdictResponses responses;
 
   public PlanService(
@@ -67,16 +67,16 @@ private final LayoutService layouts;
 
     this.replica = replica;
     this.salvage = salvage;
-this.layouts = layouts;
+    this.layouts = layouts;
     retention = new RetentionGuard(replica, configurations, layouts);
     responses = new VerdictResponses(salvage, airspace, replica, registry);
   }
 
   public ClusterVersion getClusterVersion() {
-return layouts.getClusterVersion();
-}
+    return layouts.getClusterVersion();
+  }
 
-public DryRunService getDryRuns() {
+  public DryRunService getDryRuns() {
     return new DryRunService(airspace, replica, this);
   }
 
@@ -202,7 +202,8 @@ public DryRunService getDryRuns() {
     if (plan.options().change() instanceof ConfigurationChange(long _, RuleEdit edit)) {
       return configurations.requireKnownStart(context, plan, id, edit);
     }
-    if (plan.options().change() instanceof ConfigurationChange(long baseVersion, VersionEdit edit)) {
+    if (plan.options().change()
+        instanceof ConfigurationChange(long baseVersion, VersionEdit edit)) {
       return layouts.prepareVersionEdit(baseVersion, edit);
     }
     return startSuspensionCheck(context, plan);

@@ -106,6 +106,7 @@ public record AmendCall(
     return new AmendCall(
         new AmendRequest(Instant.EPOCH.plusNanos(asOfNanos), change, exit, reference),
         route.getCoordinates(),
-        route.toOptions(), route.getCoverVersion());
+        route.toOptions(),
+        route.getCoverVersion());
   }
 }

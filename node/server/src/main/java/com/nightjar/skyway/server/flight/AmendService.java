@@ -78,7 +78,7 @@ public final class AmendService {
 
   private CompletableFuture<AmendRequest> resolveRequest(RequestContext context, AmendCall call) {
     plans.getClusterVersion().requireCover(call.coverVersion());
-return call.coordinates() == null
+    return call.coordinates() == null
         ? CompletableFuture.completedFuture(call.request())
         : flights.runConversion(context, () -> call.convertCoordinates(airspace.get()));
   }

@@ -28,13 +28,13 @@ public final class CoordinateFields {
           "horizontal_margin_m",
           "vertical_margin_m",
           "time_margin_s",
-"cover_version");
+          "cover_version");
 
   /** Permanent, so that a request gives the same id on nodes of different releases. */
   private static final int DEFAULT_COVER_VERSION = 1;
 
   private int coverVersion = DEFAULT_COVER_VERSION;
-private @Nullable JsonNode coordinates;
+  private @Nullable JsonNode coordinates;
   private final Map<String, Instant> times = new HashMap<>();
   private final Map<String, Double> numbers = new HashMap<>();
 
@@ -44,7 +44,7 @@ private @Nullable JsonNode coordinates;
       case "coordinates" -> setCoordinates(input.readTree());
       case "start", "end" -> setTime(name, Instant.EPOCH.plusNanos(input.readTimeNanos()));
       case "cover_version" -> setCoverVersion(input.readInt());
-default -> setNumber(name, input.readDouble());
+      default -> setNumber(name, input.readDouble());
     }
   }
 
@@ -53,14 +53,14 @@ default -> setNumber(name, input.readDouble());
   }
 
   public void setCoverVersion(int version) {
-coverVersion = version;
-}
+    coverVersion = version;
+  }
 
-public int getCoverVersion() {
-return coverVersion;
-}
+  public int getCoverVersion() {
+    return coverVersion;
+  }
 
-public void setTime(String name, Instant time) {
+  public void setTime(String name, Instant time) {
     times.put(name, time);
   }
 

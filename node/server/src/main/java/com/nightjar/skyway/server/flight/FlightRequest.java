@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param coordinates null exactly if {@code plan} has reservations
  */
-public record FlightRequest(Plan plan, @Nullable JsonNode coordinates, ImportOptions options, int coverVersion) {
+public record FlightRequest(
+    Plan plan, @Nullable JsonNode coordinates, ImportOptions options, int coverVersion) {
   private static final List<String> REQUIRED_FIELDS = List.of("plan");
 
   private static final List<String> FIELDS =
@@ -28,7 +29,8 @@ public record FlightRequest(Plan plan, @Nullable JsonNode coordinates, ImportOpt
     if (plan.reservations().isEmpty() == (route.getCoordinates() == null)) {
       throw RequestException.createInvalid("expected either plan.reservations or coordinates");
     }
-    return new FlightRequest(plan, route.getCoordinates(), route.toOptions(), route.getCoverVersion());
+    return new FlightRequest(
+        plan, route.getCoordinates(), route.toOptions(), route.getCoverVersion());
   }
 
   public static FlightRequest readRequest(JsonInput input, PlanReader planReader)

@@ -78,7 +78,7 @@ public final class FlightService {
       return new FlightAnswer(null, plan, List.of());
     }
     plans.getClusterVersion().requireCover(request.coverVersion());
-CoordinateConverter.Result result =
+    CoordinateConverter.Result result =
         CoordinateConverter.convertToReservations(coordinates, airspace.get(), request.options());
     plan = plan.withEffects(result.reservations(), plan.constraints(), plan.replaces());
     PlanValidator.validatePlan(plan, airspace.get());

@@ -271,7 +271,8 @@ final class RequestDecoder {
             request.hasExit() ? decodeExit(request.getExit()) : null,
             request.hasReference() ? request.getReference() : null),
         route.getCoordinates(),
-        route.toOptions(), route.getCoverVersion());
+        route.toOptions(),
+        route.getCoverVersion());
   }
 
   private static CoordinateFields decodeCoordinateFields(Message request) {
@@ -287,8 +288,9 @@ final class RequestDecoder {
                         json.getBytes(StandardCharsets.UTF_8), JsonInput::readTree));
             case Timestamp time when CoordinateFields.OPTION_NAMES.contains(name) ->
                 route.setTime(name, decodeInstant(time));
-            case Integer version when name.equals("cover_version") -> route.setCoverVersion(version);
-case Double number -> route.setNumber(name, number);
+            case Integer version when name.equals("cover_version") ->
+                route.setCoverVersion(version);
+            case Double number -> route.setNumber(name, number);
             default -> {}
           }
         });

@@ -2,8 +2,8 @@ package com.nightjar.skyway.server.http;
 
 import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.ClusterAnswer;
-import com.nightjar.skyway.membership.Layout;
 import com.nightjar.skyway.api.LayoutStep;
+import com.nightjar.skyway.membership.Layout;
 import com.nightjar.skyway.server.cluster.Lineage;
 import com.nightjar.skyway.server.configuration.LayoutService;
 import com.nightjar.skyway.server.security.Caller;

@@ -1,7 +1,7 @@
 package com.nightjar.skyway.server.read;
 
-import com.nightjar.skyway.membership.VersionReport;
 import com.nightjar.skyway.engine.EngineStatistics;
+import com.nightjar.skyway.membership.VersionReport;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.replica.MemoryLevel;
@@ -30,7 +30,7 @@ public record StatusAnswer(
     String freedThrough,
     @Nullable Long lagMicros,
     long configurationVersion,
-VersionReport clusterVersion,
+    VersionReport clusterVersion,
     int waitingRequestCount,
     MemoryLevel diskLevel,
     boolean bbrAvailable,
@@ -51,7 +51,7 @@ VersionReport clusterVersion,
       NodeStatus status,
       long configurationVersion,
       Map<String, Integer> datagramBytesByPeer,
-VersionReport clusterVersion,
+      VersionReport clusterVersion,
       Map<String, Long> counters,
       Latency verdictLatency) {
     long lagMicros = status.getLagMicros(ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
@@ -64,7 +64,9 @@ VersionReport clusterVersion,
         Positions.formatPosition(status.through()),
         Positions.formatPosition(status.freedThrough()),
         status.through() == Positions.ORIGIN ? null : Long.valueOf(Math.max(0, lagMicros)),
-        configurationVersion, clusterVersion, status.waitingRequestCount(),
+        configurationVersion,
+        clusterVersion,
+        status.waitingRequestCount(),
         status.memory().ownDiskLevel(),
         CongestionControl.isBbrAvailable(),
         datagramBytesByPeer,

@@ -1,6 +1,5 @@
 package com.nightjar.skyway.server.request;
 
-import com.nightjar.skyway.model.VersionEdit;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.ConfigurationEdit;
 import com.nightjar.skyway.model.DamagedZones;
@@ -13,6 +12,7 @@ import com.nightjar.skyway.model.RetentionEdit;
 import com.nightjar.skyway.model.RuleEdit;
 import com.nightjar.skyway.model.TokenIssuers;
 import com.nightjar.skyway.model.TokenKeySet;
+import com.nightjar.skyway.model.VersionEdit;
 import com.nightjar.skyway.replica.NodeStatus;
 import com.nightjar.skyway.replica.ReplicaService;
 import com.nightjar.skyway.server.limits.BufferBudget;
@@ -132,7 +132,7 @@ public final class RefusalGuard {
       case LayoutEdit _, HandoverAnnouncement _ ->
           !concernsAccess && caller.scopes().contains(Scope.CONFIGURATION);
       case VersionEdit _ -> !concernsAccess;
-case RuleEdit _, RetentionEdit _, DamagedZones _ -> false;
+      case RuleEdit _, RetentionEdit _, DamagedZones _ -> false;
     };
   }
 

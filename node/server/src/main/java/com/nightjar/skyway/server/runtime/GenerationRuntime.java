@@ -1,7 +1,7 @@
 package com.nightjar.skyway.server.runtime;
 
-import com.nightjar.skyway.api.Layout;
-import com.nightjar.skyway.api.LayoutProgress;
+import com.nightjar.skyway.membership.Layout;
+import com.nightjar.skyway.membership.Stage;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.replica.GenerationStatus;
@@ -140,7 +140,7 @@ final class GenerationRuntime {
     replica.environment().setPredecessor(predecessor);
   }
 
-  LayoutProgress.Stage getStage() {
+  Stage getStage() {
     return service.getGenerationStatus().getStage();
   }
 

@@ -1,9 +1,9 @@
 package com.nightjar.skyway.server.runtime;
 
-import com.nightjar.skyway.membership.StageReports;
-import com.nightjar.skyway.membership.StageReports.AgedStage;
 import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.membership.ClusterLayouts;
+import com.nightjar.skyway.membership.StageReports;
+import com.nightjar.skyway.membership.StageReports.AgedStage;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.server.cluster.StartPositions;
 import com.nightjar.skyway.server.transport.LayoutDocument;
@@ -26,9 +26,7 @@ import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
-/**
- * Exchanges layouts, and the stages of a successor's replicas, with random peers. Thread-safe.
- */
+/** Exchanges layouts, and the stages of a successor's replicas, with random peers. Thread-safe. */
 final class LayoutGossip {
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
 
@@ -40,7 +38,7 @@ final class LayoutGossip {
       StartPositions startPositions,
       List<UUID> endedClusterIds,
       int storedGeneration,
-int clusterVersion) {}
+      int clusterVersion) {}
 
   private final PeerListener listener;
   private final String nodeName;
@@ -48,7 +46,7 @@ int clusterVersion) {}
   private final StartedShards startedShards;
   private final RestoredStart restoredStart;
   private final ClusterFence fence;
-private final VersionManager versions;
+  private final VersionManager versions;
   private final Supplier<ClusterLayouts> ownLayouts;
   private final StageReports reports;
   private final Set<String> polledAbsentNames = ConcurrentHashMap.newKeySet();
@@ -61,9 +59,11 @@ private final VersionManager versions;
       IntSupplier storedGeneration,
       StartedShards startedShards,
       RestoredStart restoredStart,
-      ClusterFence fence, VersionManager versions, StageReports reports) {
-this.reports = reports;
-this.versions = versions;
+      ClusterFence fence,
+      VersionManager versions,
+      StageReports reports) {
+    this.reports = reports;
+    this.versions = versions;
     this.fence = fence;
     this.restoredStart = restoredStart;
     this.startedShards = startedShards;
@@ -150,7 +150,9 @@ this.versions = versions;
         reports.listReports(layouts.successorId(), System.nanoTime()),
         startedShards.listShards(),
         restoredStart.getPositions(),
-        fence.listEndedClusters(), storedGeneration.getAsInt(), versions.getState().active());
+        fence.listEndedClusters(),
+        storedGeneration.getAsInt(),
+        versions.getState().active());
   }
 
   private CompletableFuture<Void> startPoll(Topology.Node node, Consumer<ClusterLayouts> receiver) {
@@ -168,7 +170,7 @@ this.versions = versions;
 
       if (own.clusterId().equals(summary.layouts().clusterId())) {
         versions.receivePeerVersion(summary.clusterVersion());
-restoredStart.addPositions(summary.startPositions());
+        restoredStart.addPositions(summary.startPositions());
         startedShards.addShards(summary.startedShards());
         restoredStart.recordAnswer(peer.name(), startPosition);
       }
@@ -185,7 +187,7 @@ restoredStart.addPositions(summary.startPositions());
       UUID successorId = own.successorId();
       if (successorId != null && successorId.equals(summary.layouts().successorId())) {
         reports.mergeReports(successorId, summary.reports(), startNanos);
-}
+      }
     } catch (IOException | CompletionException _) {
       // The transports log unreachable peers, and the next round asks others.
     }

@@ -1,15 +1,15 @@
 package com.nightjar.skyway.server.runtime;
 
+import com.nightjar.skyway.api.AnswerJson;
+import com.nightjar.skyway.membership.ClusterLayouts;
 import com.nightjar.skyway.membership.HandoverCheck;
+import com.nightjar.skyway.membership.Layout;
 import com.nightjar.skyway.membership.LayoutAction;
+import com.nightjar.skyway.membership.LayoutChange;
 import com.nightjar.skyway.membership.LayoutStateMachine;
 import com.nightjar.skyway.membership.Observation;
 import com.nightjar.skyway.membership.StageReports;
-import com.nightjar.skyway.membership.LayoutChange;
 import com.nightjar.skyway.model.ClusterVersion;
-import com.nightjar.skyway.api.AnswerJson;
-import com.nightjar.skyway.membership.ClusterLayouts;
-import com.nightjar.skyway.membership.Layout;
 import com.nightjar.skyway.model.LayoutEdit;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Topology;
@@ -38,12 +38,12 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 
 /**
- * Connects a {@link LayoutStateMachine} to the node's files, replicas and peers, and guards the first start of a
- * group.
+ * Connects a {@link LayoutStateMachine} to the node's files, replicas and peers, and guards the
+ * first start of a group.
  */
 final class LayoutManager {
   private static final int START_POLL_PEER_COUNT = 2;
-private static final int DISCOVERY_PEER_COUNT = 32;
+  private static final int DISCOVERY_PEER_COUNT = 32;
   private static final Duration DISCOVERY_TIMEOUT = Duration.ofSeconds(3);
 
   /** Several times the interval at which the members of a group connect to each other. */
@@ -69,9 +69,9 @@ private static final int DISCOVERY_PEER_COUNT = 32;
   private final RestoredStart restoredStart;
   private final StoredHistory storedHistory;
   private final StageReports reports = new StageReports();
-private final LayoutStateMachine stateMachine;
-private final LayoutGossip gossip;
-private final VersionManager versions;
+  private final LayoutStateMachine stateMachine;
+  private final LayoutGossip gossip;
+  private final VersionManager versions;
   private final Generations generations;
   private final AtomicBoolean isPollRequested = new AtomicBoolean(true);
   private final NodeLayoutCopy layoutCopy;
@@ -105,7 +105,7 @@ private final VersionManager versions;
     restoredStart = new RestoredStart(settings.cluster(), directory, settings.nodeName());
     storedHistory = new StoredHistory(directory, layouts.clusterId());
     versions = new VersionManager(settings, listener, failure);
-ClusterFence fence = new ClusterFence(settings, failure);
+    ClusterFence fence = new ClusterFence(settings, failure);
     gossip =
         new LayoutGossip(
             listener,
@@ -113,20 +113,24 @@ ClusterFence fence = new ClusterFence(settings, failure);
             this::getLayouts,
             this::findStoredGeneration,
             startedShards,
-            restoredStart, fence, versions, reports);
+            restoredStart,
+            fence,
+            versions,
+            reports);
     listener.setUnknownTransportListener(this::handleUnknownTransport);
     listener.setOfferReceiver(this::receiveOffer);
-    if (!directory.isInitialized() || versions.getState().active() < ClusterVersion.OLDEST.getNumber()) {
+    if (!directory.isInitialized()
+        || versions.getState().active() < ClusterVersion.OLDEST.getNumber()) {
       layouts = discoverLayouts();
     }
     fence.requireNoSuccessor();
-versions.requireSupportedVersion();
+    versions.requireSupportedVersion();
     List<Layout> ownLayouts = layouts.requireNodeLayouts(settings.nodeName());
     if (layouts.hasChanged()) {
       storeLayouts(layouts);
     }
     stateMachine = new LayoutStateMachine(settings.nodeName(), layouts, reports, System.nanoTime());
-HistoryExchange historyExchange =
+    HistoryExchange historyExchange =
         new HistoryExchange(listener, settings.nodeName(), this::getLayouts);
     generations =
         new Generations(
@@ -139,7 +143,7 @@ HistoryExchange historyExchange =
             api::flushAnswers,
             lockListener);
     historyExchange.startServing(generations);
-versions.startReporting(this);
+    versions.startReporting(this);
     storedHistory.recordLayouts(layouts, generations);
     directory.deleteAbandonedSuccessors(layouts);
     if (findFirstShard().isPresent() && generations.listReplicas().getFirst().hasAdvancedStores()) {
@@ -190,10 +194,10 @@ versions.startReporting(this);
   }
 
   VersionManager getVersions() {
-return versions;
-}
+    return versions;
+  }
 
-Generations getGenerations() {
+  Generations getGenerations() {
     return generations;
   }
 
@@ -296,9 +300,14 @@ Generations getGenerations() {
   }
 
   private Observation createObservation() {
-    return generations.getService().createObservation(
-        System.nanoTime(),
-        generations.listReplicas().stream().collect(Collectors.toMap(replica -> replica.getLayout().id(), GenerationRuntime::getStage)));
+    return generations
+        .getService()
+        .createObservation(
+            System.nanoTime(),
+            generations.listReplicas().stream()
+                .collect(
+                    Collectors.toMap(
+                        replica -> replica.getLayout().id(), GenerationRuntime::getStage)));
   }
 
   private void runActions(List<LayoutAction> actions) throws IOException, InterruptedException {
@@ -333,9 +342,15 @@ Generations getGenerations() {
         .log(isRemoved ? "a layout change has removed this node" : "the layouts have changed");
   }
 
-  /** Erased nodes know the layouts too, so only a stored history shows that this copy is not the last. */
+  /**
+   * Erased nodes know the layouts too, so only a stored history shows that this copy is not the
+   * last.
+   */
   private void leaveCluster(boolean hasSeenSwitch) {
-    mayDeleteData = hasSeenSwitch && Collections.max(gossip.readStoredGenerations().values()) >= layouts.current().generation();
+    mayDeleteData =
+        hasSeenSwitch
+            && Collections.max(gossip.readStoredGenerations().values())
+                >= layouts.current().generation();
     removal.complete(layouts);
   }
 
@@ -365,16 +380,16 @@ Generations getGenerations() {
   }
 
   private void receiveOffer(byte[] document) {
-ClusterLayouts offered;
+    ClusterLayouts offered;
     try {
       offered = AnswerJson.parseAnswer(document, ClusterLayouts.class);
     } catch (IOException error) {
       throw new UncheckedIOException(error);
     }
     var _ = submitTask(() -> runActions(stateMachine.receiveOffer(offered, createObservation())));
-}
+  }
 
-/** With an empty disk and an outdated cluster directory, only peers know the layouts. */
+  /** With an empty disk and an outdated cluster directory, only peers know the layouts. */
   private ClusterLayouts discoverLayouts() {
     Queue<ClusterLayouts> answers = new ConcurrentLinkedQueue<>();
     gossip
@@ -386,16 +401,16 @@ ClusterLayouts offered;
   }
 
   private void checkLayouts() throws IOException, InterruptedException {
-versions.applyConfiguration(generations.getService().getConfiguration());
-runActions(stateMachine.handleTick(createObservation(), isPollRequested.getAndSet(false)));
-for (GenerationRuntime replica : generations.listReplicas()) {
+    versions.applyConfiguration(generations.getService().getConfiguration());
+    runActions(stateMachine.handleTick(createObservation(), isPollRequested.getAndSet(false)));
+    for (GenerationRuntime replica : generations.listReplicas()) {
       replica
           .listAbsentMembers()
           .forEach(member -> gossip.pollAbsentMember(member, this::receiveLayouts));
     }
     generations.recordRecoveries();
     storedHistory.recordLayouts(layouts, generations);
-    
+
     recordOwnLaunch();
     boolean isStartUnconfirmed =
         restoredStart.storePosition(generations.getService().getStatus().replication().isVoting());

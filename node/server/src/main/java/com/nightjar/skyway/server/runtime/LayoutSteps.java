@@ -1,18 +1,18 @@
 package com.nightjar.skyway.server.runtime;
 
-import com.nightjar.skyway.membership.VersionReport;
-import com.nightjar.skyway.model.ClusterVersion;
-import com.nightjar.skyway.model.VersionEdit;
-import com.nightjar.skyway.membership.ClusterLayouts;
-import com.nightjar.skyway.membership.Layout;
 import com.nightjar.skyway.api.LayoutProgress;
 import com.nightjar.skyway.api.LayoutStep;
 import com.nightjar.skyway.api.RecoveryStatement;
+import com.nightjar.skyway.membership.ClusterLayouts;
+import com.nightjar.skyway.membership.Layout;
+import com.nightjar.skyway.membership.VersionReport;
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.ClusterVersion;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.LayoutEdit;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.VersionEdit;
 import com.nightjar.skyway.replica.GenerationStatus;
 import com.nightjar.skyway.replica.NodeStatus;
 import com.nightjar.skyway.replica.ReplicaService;
@@ -86,7 +86,7 @@ final class LayoutSteps implements LayoutService {
     return manager.submitTask(() -> {
       if (step.prepare() != null) {
         ClusterDirectory.requireUsableNodes(step.prepare().topology());
-manager.prepareSuccessor(step.prepare());
+        manager.prepareSuccessor(step.prepare());
       } else if (step.unused() != null) {
         GenerationRuntime replica = requireUnstartedSuccessor(step.unused());
         new RecoveryService(replica.getService())
@@ -104,11 +104,11 @@ manager.prepareSuccessor(step.prepare());
   @Override
   public void checkEdit(long baseVersion, LayoutEdit edit) {
     if (!edit.isAbandonment()) {
-manager.checkHandover(baseVersion, edit);
-}
-}
+      manager.checkHandover(baseVersion, edit);
+    }
+  }
 
-@Override
+  @Override
   public ClusterVersion getClusterVersion() {
     return ClusterVersion.findNearest(
         Math.max(

@@ -1,6 +1,6 @@
 package com.nightjar.skyway.server.runtime;
 
-import com.nightjar.skyway.api.Layout;
+import com.nightjar.skyway.membership.Layout;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.replica.Generation;
 import com.nightjar.skyway.replica.ReplicaConfig;

@@ -77,7 +77,8 @@ final class NodeMonitor implements AutoCloseable {
     metrics.addGauge("cluster.version", _ -> versions.getState().active());
     metrics.addGauge("cluster.version.pinned", _ -> versions.getState().pinned());
     metrics.addGauge("cluster.version.latest", _ -> ClusterVersion.LATEST.getNumber());
-    metrics.addGauge("differing.nodes", _ -> generations.getCurrent().getRegistry().listDifferingNodes().size());
+    metrics.addGauge(
+        "differing.nodes", _ -> generations.getCurrent().getRegistry().listDifferingNodes().size());
   }
 
   /** Tells the replicas which plans the disk has space for. */

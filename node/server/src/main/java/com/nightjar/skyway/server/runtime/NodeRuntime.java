@@ -59,7 +59,7 @@ public final class NodeRuntime {
     generations = layoutManager.getGenerations();
     monitor = new NodeMonitor(settings, generations, listener);
     monitor.watchDisk();
-monitor.watchVersions(layoutManager.getVersions());
+    monitor.watchVersions(layoutManager.getVersions());
     if (configs.getPeerTls() instanceof PeerTls tls) {
       monitor.watchSecurityFiles(configs::reloadSecurityFiles, tls.getServerContext());
     }
@@ -193,7 +193,9 @@ monitor.watchVersions(layoutManager.getVersions());
   /** Waits while the node is catching up with a majority that serves. */
   private void waitForRejoin() throws InterruptedIOException {
     try {
-      if (waitUntil(() -> generations.getCurrent().hasVotingMajority(), CONTACT_TIMEOUT)) {
+      if (waitUntil(
+          () -> generations.getCurrent().hasVotingMajority() || failure.hasFailed(),
+          CONTACT_TIMEOUT)) {
         waitUntil(() -> getStatus().isServing() || failure.hasFailed(), REJOIN_TIMEOUT);
       }
     } catch (InterruptedException _) {

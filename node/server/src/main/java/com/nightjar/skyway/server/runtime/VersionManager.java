@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Stores a node's {@link VersionState} before it takes effect, and pins all nodes before a
  * finalization. Thread-safe.
@@ -28,7 +29,9 @@ import org.jspecify.annotations.Nullable;
 final class VersionManager {
   private static final Duration PEER_TIMEOUT = Duration.ofSeconds(4);
 
-  /** A request for a {@link VersionReport}. It also pins {@code pinnedVersion}, unless that is 0. */
+  /**
+   * A request for a {@link VersionReport}. It also pins {@code pinnedVersion}, unless that is 0.
+   */
   private record Request(UUID clusterId, int pinnedVersion, long baseVersion) {}
 
   private final NodeSettings settings;
@@ -39,7 +42,8 @@ final class VersionManager {
   private volatile int peerVersion;
   private volatile @Nullable LayoutManager layoutManager;
 
-  VersionManager(NodeSettings settings, PeerListener listener, FailureLatch failure) throws IOException {
+  VersionManager(NodeSettings settings, PeerListener listener, FailureLatch failure)
+      throws IOException {
     this.settings = settings;
     this.listener = listener;
     this.failure = failure;
@@ -97,10 +101,12 @@ final class VersionManager {
     // The first round pins nothing, so that a premature attempt leaves a rollback possible.
     UUID clusterId = settings.cluster().getClusterId();
     return queryNodes(nodes, new Request(clusterId, 0, 0), edit)
-        .thenCompose(_ -> queryNodes(nodes, new Request(clusterId, edit.number(), baseVersion), edit));
+        .thenCompose(
+            _ -> queryNodes(nodes, new Request(clusterId, edit.number(), baseVersion), edit));
   }
 
-  private CompletableFuture<?> queryNodes(List<Topology.Node> nodes, Request request, VersionEdit edit) {
+  private CompletableFuture<?> queryNodes(
+      List<Topology.Node> nodes, Request request, VersionEdit edit) {
     byte[] json = AnswerJson.formatAnswer(request);
     return CompletableFuture.allOf(
         nodes.stream().map(node -> queryNode(node, json, edit)).toArray(CompletableFuture[]::new));
@@ -115,7 +121,8 @@ final class VersionManager {
         .exceptionally(_ -> {
           throw new RequestException(
               ErrorCode.UNAVAILABLE,
-              "node %s does not respond, and a finalization needs every node".formatted(node.name()));
+              "node %s does not respond, and a finalization needs every node"
+                  .formatted(node.name()));
         })
         .thenAccept(report -> {
           if (report.findObjection(node.name(), edit.number()) instanceof RequestException error) {
@@ -152,7 +159,11 @@ final class VersionManager {
       requireSupported(next.active());
       directory.writeVersionState(next);
       state = next;
-      settings.logger().atInfo().addKeyValue("active", next.active()).addKeyValue("pinned", next.pinned())
+      settings
+          .logger()
+          .atInfo()
+          .addKeyValue("active", next.active())
+          .addKeyValue("pinned", next.pinned())
           .log("the cluster version has changed");
     } catch (IOException error) {
       failure.reportFailure("cannot adopt the cluster version", error);
@@ -163,7 +174,10 @@ final class VersionManager {
     if (ClusterVersion.findNearest(version).getNumber() != version) {
       throw new IOException(
           "the cluster needs cluster version %d, but this release supports %d to %d; %s"
-              .formatted(version, ClusterVersion.OLDEST.getNumber(), ClusterVersion.LATEST.getNumber(),
+              .formatted(
+                  version,
+                  ClusterVersion.OLDEST.getNumber(),
+                  ClusterVersion.LATEST.getNumber(),
                   version > ClusterVersion.LATEST.getNumber()
                       ? "use the newer release"
                       : "first upgrade to the preceding release, and run its 'skyway cluster finalize'"));

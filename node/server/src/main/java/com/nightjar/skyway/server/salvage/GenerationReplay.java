@@ -1,9 +1,9 @@
 package com.nightjar.skyway.server.salvage;
 
-import com.nightjar.skyway.membership.Layout;
 import com.nightjar.skyway.engine.Attempt;
 import com.nightjar.skyway.engine.Engine;
 import com.nightjar.skyway.engine.EngineConfig;
+import com.nightjar.skyway.membership.Layout;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.Evidence;
 import com.nightjar.skyway.model.Verdict;

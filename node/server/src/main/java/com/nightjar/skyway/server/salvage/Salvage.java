@@ -2,8 +2,8 @@ package com.nightjar.skyway.server.salvage;
 
 import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.ConflictAnswer;
-import com.nightjar.skyway.membership.Layout;
 import com.nightjar.skyway.api.ListedPlan;
+import com.nightjar.skyway.membership.Layout;
 import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.model.Constraint;

@@ -53,7 +53,8 @@ final class Survivors implements Closeable {
           sortPaths(request.dataDirectories()).stream().map(NodeDirectory::new).toList();
       for (NodeDirectory directory : directories) {
         var _ = directory.readVersionState(request.cluster());
-directory.listRecordedLayouts(request.cluster().getClusterId(), damagedFiles::add)
+        directory
+            .listRecordedLayouts(request.cluster().getClusterId(), damagedFiles::add)
             .forEach(layouts::addLayouts);
       }
       for (NodeDirectory directory : directories) {

@@ -1,18 +1,18 @@
 package com.nightjar.skyway.server.http;
 
-import com.nightjar.skyway.membership.VersionReport;
-import com.nightjar.skyway.model.ClusterVersion;
-import com.nightjar.skyway.model.VersionEdit;
-import com.nightjar.skyway.membership.ClusterLayouts;
-import com.nightjar.skyway.membership.Layout;
 import com.nightjar.skyway.api.LayoutProgress;
 import com.nightjar.skyway.api.LayoutStep;
+import com.nightjar.skyway.membership.ClusterLayouts;
+import com.nightjar.skyway.membership.Layout;
+import com.nightjar.skyway.membership.VersionReport;
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.ClusterVersion;
 import com.nightjar.skyway.model.LayoutEdit;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Topology;
+import com.nightjar.skyway.model.VersionEdit;
 import com.nightjar.skyway.replica.ReplicaService;
 import com.nightjar.skyway.server.configuration.LayoutService;
 import java.util.List;

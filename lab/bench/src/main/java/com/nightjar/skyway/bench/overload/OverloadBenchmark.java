@@ -14,6 +14,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import com.nightjar.skyway.bench.load.RunReport;
+import com.nightjar.skyway.bench.load.RunStatistics;
 import org.HdrHistogram.Histogram;
 
 /**
@@ -48,12 +50,13 @@ public record OverloadBenchmark(Disturbance disturbance, int failedRegionCount) 
             cluster.pauseNodes(failedNodes, Duration.ofSeconds(disturbance.durationSeconds()));
             return failedNodes;
           });
-      LoadRunner.runWorkload(
+      RunStatistics statistics = LoadRunner.runWorkload(
           cluster.getTarget(),
           new SurgeWorkload(workload, disturbance),
           createConfig(cluster, startTime),
           progress,
           report);
+      progress.accept(RunReport.formatReport(statistics));
       failure.get();
       return report.formatReport(
           failedNodes.isEmpty() ? "Emergencies" : "A failed region's Java client",

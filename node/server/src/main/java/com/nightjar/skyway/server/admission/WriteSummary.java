@@ -19,6 +19,7 @@ public final class WriteSummary {
   private boolean hasRoute;
   private boolean hasTarget;
   private boolean isEmergency;
+  private boolean changesAirspace;
   private Instant routeStart = Instant.MAX;
 
   public WriteSummary(boolean hasTarget, boolean isEmergency) {
@@ -29,6 +30,7 @@ public final class WriteSummary {
   /** Reads a request's body without validating it. One that is not JSON counts as a new flight. */
   public static WriteSummary readJson(byte[] body, int length, boolean isAmendment) {
     WriteSummary summary = new WriteSummary(isAmendment, /* isEmergency= */ false);
+    summary.changesAirspace = isAmendment;
     try (JsonParser parser = JSON.createParser(body, 0, length)) {
       parser.nextToken();
       summary.readFields(parser);
@@ -37,6 +39,12 @@ public final class WriteSummary {
       return new WriteSummary(/* hasTarget= */ false, /* isEmergency= */ false)
           .addRoute(Instant.MAX);
     }
+  }
+
+  /** States that the write constrains, withdraws or amends, unlike a plain cancellation. */
+  public WriteSummary setChangesAirspace(boolean value) {
+    changesAirspace = value;
+    return this;
   }
 
   /** Adds a reservation, or coordinates, and returns this summary. */
@@ -50,7 +58,7 @@ public final class WriteSummary {
 
   /** An emergency of a caller without that scope is urgent too, but only gets its 403 sooner. */
   public boolean isUrgent(Instant now) {
-    return !hasRoute
+    return (changesAirspace && !hasRoute)
         || isEmergency
         || (hasTarget && routeStart.isBefore(now.plus(MAX_AIRBORNE_LEAD)));
   }
@@ -69,10 +77,17 @@ public final class WriteSummary {
         while (parser.nextToken() == JsonToken.VALUE_STRING) {
           hasTarget = true;
         }
+      } else if (name.equals("constraints") && token == JsonToken.START_ARRAY) {
+        while (parser.nextToken() == JsonToken.START_OBJECT) {
+          changesAirspace = true;
+          parser.skipChildren();
+        }
       } else if (name.equals("start") && token == JsonToken.VALUE_STRING) {
         var _ = addRoute(Instant.EPOCH.plusNanos(Rfc3339.parseTime(name, parser.getText())));
       } else {
         hasRoute |= name.equals("coordinates") && token != JsonToken.VALUE_NULL;
+        changesAirspace |= name.equals("unless_started") && token == JsonToken.VALUE_TRUE;
+        changesAirspace |= name.equals("change") && token == JsonToken.START_OBJECT;
         isEmergency |= name.equals("emergency") && token == JsonToken.VALUE_TRUE;
         parser.skipChildren();
       }

@@ -16,7 +16,8 @@ final class WriteSummaryTest {
       textBlock =
           """
           true  | false | {"constraints": [{"type": "freeze", "start": LATER}], "reservations": []}
-          true  | false | {"replaces": ["a"]}
+          true  | false | {"replaces": ["a"], "unless_started": true}
+          false | false | {"replaces": ["a"], "constraints": []}
           true  | false | {"reservations": [{"start": LATER}], "emergency": true}
           true  | false | {"reservations": [{"start": LATER}, {"start": NOW}], "replaces": ["a"]}
           true  | false | {"plan": {"emergency": true}, "coordinates": {}}

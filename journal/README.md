@@ -19,6 +19,7 @@ The two `recovery-model-*.patch` files are separate changes to the C++ model of 
 | | [lagging-node](lagging-node.md) | Why did a node that fell behind stay behind? |
 | | [congestion-control](congestion-control.md) | How does TCP keep its rate under loss? |
 | | [overload-control](overload-control.md) | When does a node refuse plans, and whose? |
+| | [early-refusal](early-refusal.md) | How does an overload end with its cause? |
 | | [large-plan-bursts](large-plan-bursts.md) | Why was one operator's burst refused, or not answered in time? |
 | | [memory-limit](memory-limit.md) | What happens when the live plans fill the heap? |
 | | [operator-quotas](operator-quotas.md) | How much memory and airspace may one operator hold? |
@@ -89,6 +90,7 @@ The two `recovery-model-*.patch` files are separate changes to the C++ model of 
 | | [api-authorization](api-authorization.md) | What may an operator see of others? |
 | | [client-retries](client-retries.md) | When is resending safe? |
 | | [client-multiplexing](client-multiplexing.md) | How does the client avoid multiplying connections and retries? |
+| | [client-failover](client-failover.md) | How does the Java client leave a failed region? |
 | | [conservative-cover](conservative-cover.md) | How do shapes become cells without missing one? |
 | | [import-margins](import-margins.md) | How wide are the margins around a flight? |
 | | [import-guesses](import-guesses.md) | What does the importer do where a file leaves something open? |

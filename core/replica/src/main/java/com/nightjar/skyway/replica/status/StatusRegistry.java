@@ -526,7 +526,9 @@ public final class StatusRegistry {
     if (hasPartition(partition -> !partition.isHealthy())
         || getClockMicros() - Positions.getMicros(getMinimum(PartitionProgress::appendPosition))
             > MAX_HEALTHY_LAG_MICROS) {
-      return "catching up";
+      return hasPartition(PartitionProgress::isBacklogFull)
+          ? "too many plans wait to be applied behind an undecided one"
+          : "catching up";
     }
     if (getGenerationStatus().startPosition() == GenerationStatus.UNKNOWN_POSITION) {
       return "its layout is not in effect";

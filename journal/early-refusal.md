@@ -76,7 +76,7 @@ A third run, and all three of the earlier design, gave no figures: the script ti
 
 - The targets of 300 ms for accepted plans and 100 ms for a first refusal are missed on real nodes. Urgent requests wait in the same sockets, unless they have their own connection.
   Try the sockets' signal again when a refusal is cheaper.
-- Cancellations were urgent in the twelve-region runs, with a timeout of 1 s, which may explain their p99. They are now ordinary, and the timeout is 250 ms; that was not measured with twelve regions.
+- Cancellations were urgent in the twelve-region runs, with a timeout of 1 s, which may explain their p99. They are now ordinary, which was not measured with twelve regions. A timeout of 250 ms refused urgent requests in the model.
 - A surge in one small area, or a failover during a general overload, looks like early retries, and its refusals are delayed.
 - Admission does not read a target, so any amendment whose route begins within 2 minutes counts as in the air.
 - A surge in a node's first 3 s of load is queued for 2.5 s. One operator's lasting excess is refused at arrival, but its accepted requests wait about 7 s.

@@ -3,6 +3,8 @@ package com.nightjar.skyway.bench.overload;
 import com.nightjar.skyway.bench.cluster.ProcessCluster;
 import com.nightjar.skyway.bench.load.LoadConfig;
 import com.nightjar.skyway.bench.load.LoadRunner;
+import com.nightjar.skyway.bench.load.RunReport;
+import com.nightjar.skyway.bench.load.RunStatistics;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.workload.Workload;
 import java.io.IOException;
@@ -14,8 +16,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
-import com.nightjar.skyway.bench.load.RunReport;
-import com.nightjar.skyway.bench.load.RunStatistics;
 import org.HdrHistogram.Histogram;
 
 /**
@@ -50,12 +50,13 @@ public record OverloadBenchmark(Disturbance disturbance, int failedRegionCount) 
             cluster.pauseNodes(failedNodes, Duration.ofSeconds(disturbance.durationSeconds()));
             return failedNodes;
           });
-      RunStatistics statistics = LoadRunner.runWorkload(
-          cluster.getTarget(),
-          new SurgeWorkload(workload, disturbance),
-          createConfig(cluster, startTime),
-          progress,
-          report);
+      RunStatistics statistics =
+          LoadRunner.runWorkload(
+              cluster.getTarget(),
+              new SurgeWorkload(workload, disturbance),
+              createConfig(cluster, startTime),
+              progress,
+              report);
       progress.accept(RunReport.formatReport(statistics));
       failure.get();
       return report.formatReport(

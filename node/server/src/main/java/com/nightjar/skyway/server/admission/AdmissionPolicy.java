@@ -14,7 +14,7 @@ final class AdmissionPolicy {
   private static final long QUEUE_TIMEOUT_MICROS = 8_000_000;
 
   private static final long OVERLOAD_TIMEOUT_MICROS = 20_000;
-  private static final long URGENT_OVERLOAD_TIMEOUT_MICROS = 250_000;
+  private static final long URGENT_OVERLOAD_TIMEOUT_MICROS = 1_000_000;
 
   /** At a low rate, the timeout in an overload lets this much cost start. */
   private static final double MIN_QUEUED_COST = 20;
@@ -202,7 +202,9 @@ final class AdmissionPolicy {
         Math.min(
             nodeController.getRate(),
             needsOverloadedLinks ? linkController.getRate() : Rates.UNLIMITED);
-    return Math.max(request.isUrgent ? URGENT_OVERLOAD_TIMEOUT_MICROS : OVERLOAD_TIMEOUT_MICROS, (long) (1e6 * MIN_QUEUED_COST / rate));
+    return Math.max(
+        request.isUrgent ? URGENT_OVERLOAD_TIMEOUT_MICROS : OVERLOAD_TIMEOUT_MICROS,
+        (long) (1e6 * MIN_QUEUED_COST / rate));
   }
 
   /** Returns the refusal to send now, or null if it is delayed. */

@@ -8,9 +8,9 @@ public interface RequestContent {
   boolean isSubmission();
 
   /**
-   * Returns whether the request goes before new flights: a clearance, a constraint, a withdrawal, a change
-   * of the configuration, an emergency, or an amendment in the air or without a new route. This follows
-   * from what the request does, so there is no label to forge.
+   * Returns whether the request goes before new flights: a clearance, a constraint, a withdrawal, a
+   * change of the configuration, an emergency, or an amendment in the air or without a new route.
+   * This follows from what the request does, so there is no label to forge.
    */
   boolean isUrgent();
 

@@ -27,7 +27,8 @@ record MessageContent(Message message, boolean isSubmission) implements RequestC
                   flight.getPlan(), listStart(flight.getCoordinates(), flight.getStart()));
       case SkywayProto.AmendRequest amend ->
           isUrgentWrite(
-              new WriteSummary(/* hasTarget= */ true, /* isEmergency= */ false).setChangesAirspace(true),
+              new WriteSummary(/* hasTarget= */ true, /* isEmergency= */ false)
+                  .setChangesAirspace(true),
               amend.getReservationsList(),
               listStart(amend.getCoordinates(), amend.getStart()));
       default -> false;
@@ -57,7 +58,8 @@ record MessageContent(Message message, boolean isSubmission) implements RequestC
 
   private static boolean isUrgentPlan(SkywayProto.Plan plan, List<Instant> coordinateStarts) {
     return isUrgentWrite(
-        new WriteSummary(plan.getReplacesCount() > 0, plan.getEmergency()).setChangesAirspace(plan.getConstraintsCount() > 0 || plan.getUnlessStarted()),
+        new WriteSummary(plan.getReplacesCount() > 0, plan.getEmergency())
+            .setChangesAirspace(plan.getConstraintsCount() > 0 || plan.getUnlessStarted()),
         plan.getReservationsList(),
         coordinateStarts);
   }

@@ -62,7 +62,10 @@ record JsonContent(Request request) implements RequestContent {
   private boolean mayBeUrgent() {
     String text =
         new String(request.body().array(), 0, getByteCount(), StandardCharsets.ISO_8859_1);
-    return text.contains("replaces") || text.contains("constraints") || text.contains("emergency") || text.contains("\"change\"");
+    return text.contains("replaces")
+        || text.contains("constraints")
+        || text.contains("emergency")
+        || text.contains("\"change\"");
   }
 
   private boolean isUrgentWrite(boolean isAmendment) {

@@ -35,6 +35,7 @@ final class Retention {
   private final PlanTable plans;
   private final OperatorQuotas quotas;
   private final EnginePositions positions;
+ private final ChangeLog changes;
 
   /** The entries of the plans that were released since the last compaction started. */
   private long releasedEntryCount;
@@ -60,7 +61,7 @@ final class Retention {
   private long minDeferredSeconds = Long.MAX_VALUE;
 
   Retention(
-      ResourceIndex resources, PlanTable plans, OperatorQuotas quotas, EnginePositions positions) {
+      ResourceIndex resources, PlanTable plans, OperatorQuotas quotas, EnginePositions positions, ChangeLog changes) { this.changes = changes;
     this.positions = positions;
     this.resources = resources;
     this.plans = plans;
@@ -124,18 +125,13 @@ final class Retention {
 
   /** Returns whether an applied attempt of the plan would still have its row. */
   boolean isRowRetained(PlanCodec.Preamble plan) {
-    return plan.latestEndSeconds() != 0
-        && plan.latestEndSeconds()
-            > getSeconds(positions.appendPosition) - PlanValidator.MAX_PAST_SECONDS;
-  }
-
-  /**
-   * Also holds for a bare cancellation of a recent target. That is no proof, because a target that
-   * a salvage lost may be saved again above its cancellation.
-   */
-  boolean isRowProbablyRetained(PlanCodec.Preamble plan) {
-    if (plan.latestEndSeconds() != 0 || plan.replaces().isEmpty()) {
-      return isRowRetained(plan);
+    if (plan.latestEndSeconds() != 0) {
+      return plan.latestEndSeconds() > getSeconds(positions.appendPosition) - PlanValidator.MAX_PAST_SECONDS;
+    }
+    // A cancellation lies above its target, unless that was lost and saved again. A salvage can lose
+    // any target, and a forced recovery of an earlier release could lose one of several.
+    if (plan.replaces().size() != 1 || changes.getConfiguration().mayLackTargets()) {
+      return false;
     }
     long evictedSeconds = getSeconds(positions.appendPosition) - RETENTION_SECONDS;
     int target = plans.findDecidedHandle(plan.replaces().getFirst());

@@ -79,7 +79,7 @@ final class ShardEngine implements Engine {
             resources.tiles,
             new CorridorTable(airspace.getConfig(), resources.tiles));
     watermarks = new Watermarks(config.streamCount());
-    retention = new Retention(resources, directory.plans, quotas, positions);
+    retention = new Retention(resources, directory.plans, quotas, positions, changes);
     RuleCertificates certificates = new RuleCertificates(classCertificates);
     LoadGuard guard = new LoadGuard(resources, capacities, changes, certificates);
     Evaluator evaluator =
@@ -312,7 +312,7 @@ final class ShardEngine implements Engine {
   @Override
   public boolean isColdPlan(EncodedPlan plan) {
     return reader.isCold(
-        plan.id(), !retention.isRowProbablyRetained(PlanCodec.decodePreamble(plan.content())));
+        plan.id(), !retention.isRowRetained(PlanCodec.decodePreamble(plan.content())));
   }
 
   @Override

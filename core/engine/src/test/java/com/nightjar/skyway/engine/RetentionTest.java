@@ -1,5 +1,7 @@
 package com.nightjar.skyway.engine;
 
+import com.nightjar.skyway.model.ConfigurationChange;
+import com.nightjar.skyway.model.DamagedZones;
 import static com.nightjar.skyway.engine.ScriptedShard.BASE_SECONDS;
 import static com.nightjar.skyway.engine.ScriptedShard.CELL;
 import static com.nightjar.skyway.engine.ScriptedShard.DISTANT_CELL;
@@ -56,11 +58,13 @@ class RetentionTest {
     Attempt lost = shard.addPlan(1, createFlight("lost", 1, CELL));
     shard.voidAttempt(lost);
     Attempt kept = shard.submitPlan(2, createCancellation("cancellation", lost));
+    DamagedZones damage = new DamagedZones(List.of(), List.of(0), List.of());
+    shard.submitPlan(3, new ConfigurationChange(0, damage).toPlan("authority", "salvage"));
     shard.restartEngine(attempt -> attempt);
-    shard.submitPlan(3, createFlight("lost", 1, CELL));
+    shard.submitPlan(4, createFlight("lost", 1, CELL));
 
     assertThat(shard.engine.findDecidedPlan(kept.getPlan())).isNotNull();
-    assertThat(shard.findStatus(shard.submitPlan(4, createCancellation("cancellation", lost))))
+    assertThat(shard.findStatus(shard.submitPlan(5, createCancellation("cancellation", lost))))
         .isNull();
   }
 

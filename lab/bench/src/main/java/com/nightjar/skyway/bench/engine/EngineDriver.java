@@ -120,7 +120,9 @@ final class EngineDriver implements EngineListener, Closeable {
     engine = Engines.createEngine(config, store, this);
   }
 
-  Engine getEngine() {
+  DiskPlanStore getStore() { return store; }
+
+ Engine getEngine() {
     return engine;
   }
 

@@ -50,7 +50,7 @@ public final class DiskPlanStore implements PlanStore, Closeable {
   private final int partition;
   private final StoreMarkers markers;
   private final String divergence;
-  private final PlanIndex index;
+  private final PlanIndex index; private final IdIndex ids;
   private final BlockWriter blockWriter;
   private final BlockReader blocks;
   private final BackgroundWorker worker;
@@ -86,18 +86,16 @@ public final class DiskPlanStore implements PlanStore, Closeable {
   private DiskPlanStore(
       Path directory,
       ShardMap shardMap,
-      int partition,
-      PlanIndex index,
-      StubTable stubs,
+      int partition, Checkpoint checkpoint, PlanIndex index, IdIndex ids, StubTable stubs,
       Consumer<IOException> failureHandler)
       throws IOException {
-    Checkpoint checkpoint = index.readCheckpoint();
+    
     this.directory = directory;
     this.shardMap = shardMap;
     this.partition = partition;
     markers = new StoreMarkers(directory);
     divergence = markers.readDivergence();
-    this.index = index;
+    this.index = index; this.ids = ids;
     this.blockWriter = new BlockWriter(directory, checkpoint);
     this.failureHandler = failureHandler;
     base = index.readBase();
@@ -108,14 +106,12 @@ public final class DiskPlanStore implements PlanStore, Closeable {
     reclaimer =
         new SpaceReclaimer(
             directory,
-            blocks,
-            index,
-            stubs,
+            blocks, index, ids, stubs,
             corruption ->
                 failureHandler.accept(
                     BackgroundWorker.convertFailure(markers.recordCorruption(corruption))));
     this.worker = new BackgroundWorker("store", failureHandler);
-    orderedPlans = new OrderedPlans(shardMap, partition, checkpoint, blocks, index, markers);
+    orderedPlans = new OrderedPlans(shardMap, partition, checkpoint, blocks, index, ids, markers);
     this.through = checkpoint.through();
     this.requestedThrough = through;
     latePlans =
@@ -129,10 +125,11 @@ public final class DiskPlanStore implements PlanStore, Closeable {
     durableAttempts.forEach(deferredAttempts::addAttempt);
     durableAppendPosition = through;
     durableThrough = DeferredAttemptSet.getCompletePosition(durableAttempts, through);
-    if (!index.hasAllTerms()) {
+    index.migrateIds(ids);
+ if (!index.hasAllTerms()) {
       postingCollector.addMissingTerms(directory, blocks, index);
     }
-    index.addMissingLabelTerms();
+    
   }
 
   /**
@@ -155,12 +152,21 @@ public final class DiskPlanStore implements PlanStore, Closeable {
     }
     PlanIndex index = new PlanIndex(indexDirectory, identity, /* isReadOnly= */ false);
     StubTable stubs = new StubTable(directory, /* isReadOnly= */ false);
+    IdIndex ids = null;
     try {
       stubs.openIfPresent(index.readStubFlushCount());
+      Checkpoint checkpoint = index.readCheckpoint();
+      ids = new IdIndex(indexDirectory, index.readRunCount(), failure -> {
+        if (failure.getCause() instanceof CorruptDataException corruption) {
+          var _ = new StoreMarkers(directory).recordCorruption(corruption);
+        }
+        failureHandler.accept(failure);
+      });
       return new DiskPlanStore(
-          directory, shardMap, identity.partition(), index, stubs, failureHandler);
+          directory, shardMap, identity.partition(), checkpoint, index, ids, stubs, failureHandler);
     } catch (IOException | RuntimeException exception) {
-      stubs.close();
+      if (ids != null) { ids.close(); }
+ stubs.close();
       index.close();
       throw exception;
     }
@@ -228,8 +234,12 @@ public final class DiskPlanStore implements PlanStore, Closeable {
     if (plan != null) {
       return plan;
     }
-    long position = markers.readChecked(() -> index.findPosition(id));
-    return position == PlanIndex.NO_POSITION ? null : findPlanAtPosition(position);
+    for (long position : markers.readChecked(() -> ids.listPositions(id))) {
+      if (findPlanAtPosition(position) instanceof DecidedPlan candidate && candidate.getId().equals(id)) {
+        return candidate;
+      }
+    }
+    return null;
   }
 
   @Override
@@ -248,9 +258,7 @@ public final class DiskPlanStore implements PlanStore, Closeable {
 
   @Override
   public @Nullable Replacement findReplacement(PlanId target) {
-    DecidedPlan recent = findRecentPlan(target);
-    long position =
-        recent != null ? recent.position() : markers.readChecked(() -> index.findPosition(target));
+    long position = findPosition(target);
     if (position == PlanIndex.NO_POSITION || base.range().isRemoved(position)) {
       return null;
     }
@@ -455,7 +463,7 @@ public final class DiskPlanStore implements PlanStore, Closeable {
   /** Makes everything through the last {@link #advanceThrough} durable, and raises any failure. */
   @Override
   public void close() throws IOException {
-    try (index;
+    try (index; ids;
         stubs;
         blocks;
         blockWriter;
@@ -474,6 +482,10 @@ public final class DiskPlanStore implements PlanStore, Closeable {
         orderedPlans.findInBatches(
             batch -> batch.getReplacements().findReplacement(target, position));
     return replacement != null ? replacement : latePlans.findRecentReplacement(target, position);
+  }
+
+  private long findPosition(PlanId id) {
+    return findPlanById(id) instanceof DecidedPlan plan ? plan.position() : PlanIndex.NO_POSITION;
   }
 
   private @Nullable DecidedPlan findRecentPlan(PlanId id) {
@@ -528,7 +540,14 @@ public final class DiskPlanStore implements PlanStore, Closeable {
               latePlans.computeSummaries(batchLatePlans),
               durableAttempts,
               attempts);
-      index.writeCheckpoint(batch, changes, postings, filingTimes, checkpoint);
+      IdEntries entries = new IdEntries();
+      batch.visitIds(entries::addPlan);
+      batchLatePlans.forEach(plan -> entries.addPlan(plan.position(), plan.getId()));
+      long runCount = entries.getPlanCount() == 0 ? 0 : ids.writeRun(entries);
+      index.writeCheckpoint(batch, changes, postings, filingTimes, checkpoint, runCount, this::findPosition);
+      if (runCount > 0) {
+        ids.commitRun();
+      }
     } catch (CorruptDataException exception) {
       throw markers.recordCorruption(exception);
     }

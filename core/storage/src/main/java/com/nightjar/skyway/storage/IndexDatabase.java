@@ -45,7 +45,7 @@ final class IndexDatabase implements AutoCloseable {
 
   private static final long RATE_INTERVAL_MICROS = 10_000;
 
-  /** Lookups by id are rare, so they may probe the filters of this many files. */
+  /** Point lookups are rare, so they may probe the filters of this many files. */
   private static final int COMPACTION_FILE_COUNT = 16;
 
   interface TableWriter {
@@ -98,6 +98,12 @@ final class IndexDatabase implements AutoCloseable {
     } catch (RocksDBException exception) {
       throw convertException(exception);
     }
+  }
+
+  /** Durably deletes all keys with {@code tag}. */
+  void deleteKeys(byte tag) throws RocksDBException {
+    database.deleteRange(writeOptions, new byte[] {tag}, new byte[] {(byte) (tag + 1)});
+    flushValues();
   }
 
   void flushValues() {

@@ -32,7 +32,7 @@ final class IndexSweeper {
       byte[] key = iterator.key();
       if (key[0] == PlanIndex.TERM_TAG) {
         trimList(key, iterator.value(), table);
-      } else if (isRemoved(ByteBuffer.wrap(key), iterator.value())) {
+      } else if (isRemoved(ByteBuffer.wrap(key))) {
         table.delete(key);
       }
     }
@@ -41,9 +41,9 @@ final class IndexSweeper {
     nextKey = isFinished ? nextKey : iterator.key();
   }
 
-  private boolean isRemoved(ByteBuffer key, byte[] value) {
+  private boolean isRemoved(ByteBuffer key) {
     return switch (key.get()) {
-      case PlanIndex.ID_TAG -> range.isRemoved(ByteBuffer.wrap(value).getLong());
+      
       case PlanIndex.REPLACEMENT_TAG -> range.isRemoved(key.getLong());
       case PlanIndex.LATE_PLAN_TAG -> isLatePlanRemoved(key.getLong());
 

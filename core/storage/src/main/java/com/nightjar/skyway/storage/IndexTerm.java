@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record IndexTerm(long key, long signature, boolean isLabel) {
   // The seeds of the kinds of terms. They and the hash functions are part of the stored format.
+  // Format 3 used 11 for groups of labels.
   private static final long OPERATOR = 1;
   private static final long STATUS = 2;
   private static final long OPERATOR_DAY = 3;
@@ -28,8 +29,8 @@ public record IndexTerm(long key, long signature, boolean isLabel) {
   private static final long CLOSURE = 8;
   private static final long INACTIVE_TARGET = 9;
   private static final long CHANGE = 10;
-  private static final long LABEL_GROUP = 11;
-  private static final int LABEL_GROUP_BITS = 12;
+  
+  
 
   private static final long DAY_SECONDS = 86_400;
   private static final int SIGNATURE_BIT_COUNT = 8;
@@ -104,13 +105,7 @@ public record IndexTerm(long key, long signature, boolean isLabel) {
         | (header.replaces().isEmpty() ? 0 : REPLACEMENT_SIGNATURE);
   }
 
-  /**
-   * Returns the key under which a label's plans are in position order. Labels share 4,096 keys, so
-   * that a busy checkpoint writes no key for each plan.
-   */
-  static long getLabelGroupKey(long idPrefix) {
-    return combineHash(LABEL_GROUP, idPrefix >>> (Long.SIZE - LABEL_GROUP_BITS));
-  }
+  
 
   static long getOperatorKey(String operator) {
     return hashText(OPERATOR, operator);

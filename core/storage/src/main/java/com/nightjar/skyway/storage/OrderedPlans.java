@@ -24,7 +24,7 @@ final class OrderedPlans {
 
   private final Predicate<PlanId> isHomePlan;
   private final BlockReader blocks;
-  private final PlanIndex index;
+  private final PlanIndex index; private final IdIndex ids;
   private final StoreMarkers markers;
 
   /**
@@ -52,11 +52,10 @@ final class OrderedPlans {
       int partition,
       Checkpoint checkpoint,
       BlockReader blocks,
-      PlanIndex index,
-      StoreMarkers markers) {
+      PlanIndex index, IdIndex ids, StoreMarkers markers) {
     isHomePlan = id -> shardMap.getHomePartition(id) == partition;
     this.blocks = blocks;
-    this.index = index;
+    this.index = index; this.ids = ids;
     this.markers = markers;
     openBatch = new PlanBatch(shardMap, partition, checkpoint.through(), checkpoint.summary());
     blockSummary = checkpoint.summary();
@@ -174,7 +173,7 @@ final class OrderedPlans {
     }
     NavigableSet<Long> stored =
         markers.readChecked(
-            () -> index.listCandidates(terms, after, storedThrough, CANDIDATES_PER_LOOKUP));
+            () -> index.listCandidates(ids, terms, after, storedThrough, CANDIDATES_PER_LOOKUP));
     stored.forEach(positions::addLong);
     return stored.size() < CANDIDATES_PER_LOOKUP ? storedThrough : stored.last();
   }

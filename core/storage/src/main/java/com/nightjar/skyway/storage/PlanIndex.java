@@ -1,5 +1,6 @@
 package com.nightjar.skyway.storage;
 
+import java.util.function.ToLongFunction;
 import static com.nightjar.skyway.storage.IndexDatabase.createKey;
 import static com.nightjar.skyway.storage.IndexDatabase.encodeValue;
 import static com.nightjar.skyway.storage.IndexDatabase.findKey;
@@ -38,7 +39,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Keys: {@code b} holds the {@link StoreBase}, and {@code p} the position through which it is
  * freed; {@code c} holds the {@link Checkpoint} and the {@link StateIdentity}; {@code f} holds the
- * {@link FilingTimes}; {@code i} and an id hold the plan's position; {@code r} and a position hold
+ * {@link FilingTimes}; {@code u} holds the run count of the {@link IdIndex}; {@code r} and a position hold
  * the {@link Replacement} of the plan there; {@code t}, the key of an {@link IndexTerm} and a
  * position hold further positions with that term; {@code v} says that every plan has its terms.
  * Under {@code d}, {@code l} and {@code m} are the deferred attempts, the {@link LatePlans} and
@@ -56,7 +57,9 @@ final class PlanIndex implements AutoCloseable {
   private static final byte[] CHECKPOINT_KEY = {'c'};
   private static final byte DEFERRED_TAG = 'd';
   private static final byte[] FILING_TIMES_KEY = {'f'};
-  static final byte ID_TAG = 'i';
+  /** Up to format 3, this tag and an id hold the position of the plan. */
+ private static final byte ID_TAG = 'i';
+
   static final byte LATE_PLAN_TAG = 'l';
   private static final byte LATE_SUMMARY_TAG = 'm';
   private static final byte[] STUB_FLUSH_COUNT_KEY = {'n'};
@@ -64,13 +67,9 @@ final class PlanIndex implements AutoCloseable {
   static final byte TERM_TAG = 't';
   private static final byte[] TERMS_COMPLETE_KEY = {'v'};
 
-  /** The value of {@link #TERMS_COMPLETE_KEY}. Format 2 has 0, and no groups of labels. */
-  private static final byte TERMS_VERSION = 1;
+  private static final byte[] RUN_COUNT_KEY = {'u'};
 
-  /** Ids are not in position order, so a label with this many is looked up by its group. */
-  private static final int MAX_LABEL_ID_COUNT = 4096;
-
-  private static final int IDS_PER_MIGRATION_TABLE = 500_000;
+  private static final int IDS_PER_MIGRATION_RUN = 500_000;
   private static final int ID_BYTES = 3 * Long.BYTES;
   private static final long CACHE_BYTES = 64 << 20;
 
@@ -185,9 +184,9 @@ final class PlanIndex implements AutoCloseable {
     return plans;
   }
 
-  long findPosition(PlanId id) {
-    byte[] value = database.findValue(createIdKey(id));
-    return value == null ? NO_POSITION : ByteBuffer.wrap(value).getLong();
+  long readRunCount() {
+    byte[] value = database.findValue(RUN_COUNT_KEY);
+    return value == null ? 0 : ByteBuffer.wrap(value).getLong();
   }
 
   @Nullable Replacement findReplacement(long targetPosition) {
@@ -195,17 +194,7 @@ final class PlanIndex implements AutoCloseable {
     return value == null ? null : decodeReplacement(value);
   }
 
-  /** Returns up to {@link #MAX_LABEL_ID_COUNT} positions of ids with {@code referenceHash}. */
-  private List<Long> listPositions(long referenceHash) {
-    List<Long> positions = new ArrayList<>();
-    database.scanRange(
-        ID_TAG,
-        referenceHash,
-        referenceHash | ~PlanId.REFERENCE_MASK,
-        MAX_LABEL_ID_COUNT,
-        (_, value) -> positions.add(ByteBuffer.wrap(value).getLong()));
-    return positions;
-  }
+  
 
   /** Returns the replacements of the plans at the rising {@code positions}. */
   Map<Long, Replacement> findReplacements(long[] positions) {
@@ -237,7 +226,7 @@ final class PlanIndex implements AutoCloseable {
    * Returns the lowest positions in (after, through] that have one of {@code terms}, at most {@code
    * limit}.
    */
-  NavigableSet<Long> listCandidates(List<IndexTerm> terms, long after, long through, int limit) {
+  NavigableSet<Long> listCandidates(IdIndex ids, List<IndexTerm> terms, long after, long through, int limit) {
     NavigableSet<Long> positions = new TreeSet<>();
     LongSupplier getBound = () -> positions.size() < limit ? through : positions.last();
     LongConsumer addPosition =
@@ -252,13 +241,14 @@ final class PlanIndex implements AutoCloseable {
     try (ReadOptions readOptions = new ReadOptions();
         RocksIterator iterator = database.newIterator(readOptions)) {
       for (IndexTerm term : terms) {
-        List<Long> labelPositions = term.isLabel() ? listPositions(term.key()) : null;
-        if (labelPositions != null && labelPositions.size() < MAX_LABEL_ID_COUNT) {
-          labelPositions.forEach(addPosition::accept);
+        if (term.isLabel()) {
+          ids.visitLabel(term.key(), after, position -> {
+            addPosition.accept(position);
+            return position < getBound.getAsLong();
+          });
         } else {
-          long key = term.isLabel() ? IndexTerm.getLabelGroupKey(term.key()) : term.key();
-          iterator.seek(createKey(TERM_TAG, key, after & Postings.BUCKET_MASK));
-          visitPostings(iterator, key, getBound, addPosition);
+          iterator.seek(createKey(TERM_TAG, term.key(), after & Postings.BUCKET_MASK));
+          visitPostings(iterator, term.key(), getBound, addPosition);
         }
       }
     } catch (RocksDBException exception) {
@@ -274,57 +264,65 @@ final class PlanIndex implements AutoCloseable {
 
   /** Durably adds the terms of plans that are already stored. A repetition changes nothing. */
   void addTerms(Postings postings, boolean isComplete) throws IOException {
-    ingestTable(table -> writeTerms(postings, isComplete, table));
+    ingestTable(table -> { writeTerms(postings, table); if (isComplete) { table.put(TERMS_COMPLETE_KEY, new byte[1]); } });
   }
 
-  /** Adds the groups of labels to a store of format 2. After a crash it starts again. */
-  void addMissingLabelTerms() throws IOException {
-    byte[] version = database.findValue(TERMS_COMPLETE_KEY);
-    if (version == null || version[0] == TERMS_VERSION) {
-      return;
-    }
+  /** Moves the ids of a store of up to format 3 into {@code ids}. After a crash it starts again. */
+  void migrateIds(IdIndex ids) throws IOException {
     try (ReadOptions readOptions = new ReadOptions().setFillCache(false);
         RocksIterator iterator = database.newIterator(readOptions)) {
       iterator.seek(new byte[] {ID_TAG});
-      ByteBuffer key = findKey(iterator, ID_TAG);
-      long idCount = 0;
-      do {
-        LoggerFactory.getLogger(PlanIndex.class)
-            .info("Indexing the references in {}: {} plans so far", directory, idCount);
-        Postings postings = new Postings(_ -> 0, _ -> null);
-        for (long endCount = idCount + IDS_PER_MIGRATION_TABLE;
-            key != null && idCount < endCount;
-            idCount++) {
-          postings.addLabel(ByteBuffer.wrap(iterator.value()).getLong(), key.getLong());
-          iterator.next();
-          key = findKey(iterator, ID_TAG);
-        }
-        addTerms(postings, key == null);
-      } while (key != null);
+      if (findKey(iterator, ID_TAG) == null) {
+        return;
+      }
+      if (readRunCount() == 0) {
+        long runCount = copyIds(iterator, ids);
+        ingestTable(table -> writeRunCount(runCount, table));
+      }
+      database.deleteKeys(ID_TAG);
     } catch (RocksDBException exception) {
       throw database.convertException(exception);
     }
   }
 
-  /** Atomically and durably adds the keys of {@code batch} and replaces the checkpoint. */
+  private long copyIds(RocksIterator iterator, IdIndex ids) throws IOException, RocksDBException {
+    long runCount = 0;
+    for (ByteBuffer key = findKey(iterator, ID_TAG); key != null; ) {
+      LoggerFactory.getLogger(PlanIndex.class)
+          .info("Indexing the ids in {}: {} plans so far", directory, runCount * IDS_PER_MIGRATION_RUN);
+      IdEntries entries = new IdEntries();
+      for (; key != null && entries.getPlanCount() < IDS_PER_MIGRATION_RUN; key = findKey(iterator, ID_TAG)) {
+        entries.addPlan(ByteBuffer.wrap(iterator.value()).getLong(), new PlanId(key.getLong(), key.getLong(), key.getLong()));
+        iterator.next();
+      }
+      runCount = ids.writeRun(entries);
+      ids.commitRun();
+    }
+    return runCount;
+  }
+
+  /** Atomically and durably adds the keys of {@code batch} and replaces the checkpoint.
+ *
+ * @param runCount the new run count, or 0 if it is unchanged
+ */
   void writeCheckpoint(
       PlanBatch batch,
       OutOfOrderChanges changes,
       Postings postings,
       FilingTimes filingTimes,
-      Checkpoint checkpoint)
-      throws IOException {
-    BinaryWriter writer = new BinaryWriter(128);
+      Checkpoint checkpoint, long runCount, ToLongFunction<PlanId> findPosition) throws IOException { BinaryWriter writer = new BinaryWriter(128);
     checkpoint.writeTo(writer);
     writer.writeString(identity.formatText());
     ingestTable(table -> {
       table.put(CHECKPOINT_KEY, writer.toByteArray());
       writeDeferredAttempts(changes, table);
       table.put(FILING_TIMES_KEY, encodeValue(filingTimes::writeTo));
-      writeIds(new SortedIds(batch, changes.latePlans()), table);
+      
       writeLatePlans(changes, table);
-      writeReplacements(batch, changes.latePlans(), table);
-      writeTerms(postings, /* isComplete= */ true, table);
+      writeReplacements(batch, changes.latePlans(), findPosition, table);
+      writeTerms(postings, table);
+      if (runCount > 0) { writeRunCount(runCount, table); }
+      table.put(TERMS_COMPLETE_KEY, new byte[1]);
     });
   }
 
@@ -342,14 +340,12 @@ final class PlanIndex implements AutoCloseable {
     database.ingestTable(INCOMING_FILE_NAME, writer);
   }
 
-  private static void writeTerms(Postings postings, boolean isComplete, SstFileWriter table)
+  private static void writeTerms(Postings postings, SstFileWriter table)
       throws RocksDBException {
     for (Postings.PostingList list : postings.encodeLists()) {
       table.put(createKey(TERM_TAG, list.key(), list.firstPosition()), list.differences());
     }
-    if (isComplete) {
-      table.put(TERMS_COMPLETE_KEY, new byte[] {TERMS_VERSION});
-    }
+    
   }
 
   private static void visitPostings(
@@ -377,9 +373,7 @@ final class PlanIndex implements AutoCloseable {
     return key == null ? Long.MAX_VALUE : key.getLong();
   }
 
-  private static byte[] createIdKey(PlanId id) {
-    return putId(ByteBuffer.allocate(1 + ID_BYTES).put(ID_TAG), id).array();
-  }
+  
 
   private static ByteBuffer putId(ByteBuffer buffer, PlanId id) {
     return buffer.putLong(id.prefix()).putLong(id.hashHigh()).putLong(id.hashLow());
@@ -403,14 +397,8 @@ final class PlanIndex implements AutoCloseable {
         reader.hasRemaining() ? reader.readSignedVarint() : 0);
   }
 
-  private static void writeIds(SortedIds ids, SstFileWriter table) throws RocksDBException {
-    ByteBuffer key = ByteBuffer.allocateDirect(1 + ID_BYTES);
-    ByteBuffer value = ByteBuffer.allocateDirect(Long.BYTES);
-
-    for (int rank = 0; rank < ids.getCount(); rank++) {
-      putId(key.clear().put(ID_TAG), ids.getId(rank));
-      table.put(key.flip(), value.clear().putLong(0, ids.getPosition(rank)));
-    }
+  private static void writeRunCount(long runCount, SstFileWriter table) throws RocksDBException {
+    table.put(RUN_COUNT_KEY, encodeValue(writer -> writer.writeLong(runCount)));
   }
 
   private static void writeDeferredAttempts(OutOfOrderChanges changes, SstFileWriter table)
@@ -441,18 +429,11 @@ final class PlanIndex implements AutoCloseable {
     }
   }
 
-  private void writeReplacements(PlanBatch batch, List<DecidedPlan> latePlans, SstFileWriter table)
-      throws RocksDBException {
-    Map<PlanId, Long> latePositions = new HashMap<>();
-    latePlans.forEach(plan -> latePositions.put(plan.getId(), plan.position()));
+  private static void writeReplacements(PlanBatch batch, List<DecidedPlan> latePlans, ToLongFunction<PlanId> findPosition, SstFileWriter table) throws RocksDBException {
     Map<Long, Replacement> replacementByPosition = new TreeMap<>();
     ReplacementTable.Visitor addReplacement =
         (target, hint, replacement) -> {
-          long position =
-              hint != NO_POSITION
-                  ? hint
-                  : latePositions.getOrDefault(target, batch.findPosition(target));
-          long targetPosition = position != NO_POSITION ? position : findPosition(target);
+          long targetPosition = hint != NO_POSITION ? hint : findPosition.applyAsLong(target);
           if (targetPosition < replacement.position()) {
             replacementByPosition.put(targetPosition, replacement);
           }

@@ -53,16 +53,12 @@ final class Postings {
 
   /** Adds a plan, in any order of positions, and returns the key of its operator. */
   long addPlan(DecidedPlan plan) {
-    addLabel(plan.position(), plan.getId().prefix());
+    planPositions.addLong(plan.position());
+ planTerms.addInt(NO_TERM);
     return extractor.visitKeys(plan);
   }
 
-  /** Adds a plan with only the term of its label's group. */
-  void addLabel(long position, long idPrefix) {
-    planPositions.addLong(position);
-    planTerms.addInt(NO_TERM);
-    addKey(IndexTerm.getLabelGroupKey(idPrefix));
-  }
+  
 
   /** Returns the lists in the unsigned order of their keys, and then of their positions. */
   List<PostingList> encodeLists() {

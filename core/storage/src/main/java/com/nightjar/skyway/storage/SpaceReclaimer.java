@@ -27,7 +27,7 @@ final class SpaceReclaimer implements AutoCloseable {
 
   private final Path dataFile;
   private final BlockReader blocks;
-  private final PlanIndex index;
+  private final PlanIndex index; private final IdIndex ids;
   private final StubTable stubs;
   private final Consumer<CorruptDataException> corruptionHandler;
   private final BackgroundWorker worker;
@@ -41,13 +41,12 @@ final class SpaceReclaimer implements AutoCloseable {
   SpaceReclaimer(
       Path directory,
       BlockReader blocks,
-      PlanIndex index,
-      StubTable stubs,
+      PlanIndex index, IdIndex ids, StubTable stubs,
       Consumer<CorruptDataException> corruptionHandler) {
     this.corruptionHandler = corruptionHandler;
     dataFile = directory.resolve(BlockWriter.DATA_FILE_NAME);
     this.blocks = blocks;
-    this.index = index;
+    this.index = index; this.ids = ids;
     this.stubs = stubs;
     freedThrough = index.readFreedThrough();
     requestedThrough = freedThrough;
@@ -85,7 +84,7 @@ final class SpaceReclaimer implements AutoCloseable {
   public void close() {
     if (!isClosed()) {
       closeSignal.countDown();
-      index.cancelCompactions();
+      index.cancelCompactions(); ids.cancelMerges();
       worker.close();
     }
   }
@@ -117,7 +116,7 @@ final class SpaceReclaimer implements AutoCloseable {
   }
 
   private long freeRange(ArchivedRange range) throws IOException {
-    punchBlocks(range);
+    punchBlocks(range); ids.deleteRemovedPlans(range);
     index.deleteRemovedKeys(range, this::isClosed);
     freedThrough = range.through();
     return freedThrough;

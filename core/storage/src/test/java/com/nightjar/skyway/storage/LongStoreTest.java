@@ -1,5 +1,6 @@
 package com.nightjar.skyway.storage;
 
+import com.nightjar.skyway.model.BinaryWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.model.CellSet;
@@ -54,11 +55,14 @@ class LongStoreTest {
       }
     }
     if (isUpgraded) {
-      // Format 2 has no terms of labels, and 0 under the key v.
-      try (RocksDB database =
-          RocksDB.open(root.resolve("store-" + flightCount, "index").toString())) {
-        database.deleteRange(new byte[] {'t'}, new byte[] {'u'});
-        database.put(new byte[] {'v'}, new byte[1]);
+      // Up to format 3, RocksDB has a key for each id, and no run count.
+      try (RocksDB database = RocksDB.open(root.resolve("store-" + flightCount, "index").toString())) {
+        database.delete(new byte[] {'u'});
+        for (int index = 0; index < flightCount; index++) {
+          BinaryWriter key = new BinaryWriter(32).writeVarint('i');
+          expectedIds.get(index).writeTo(key);
+          database.put(key.toByteArray(), new BinaryWriter(8).writeLong((index + 1L) << 30).toByteArray());
+        }
       }
     }
     try (DiskPlanStore store = openStore(flightCount)) {

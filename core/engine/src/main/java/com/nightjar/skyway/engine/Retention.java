@@ -35,7 +35,7 @@ final class Retention {
   private final PlanTable plans;
   private final OperatorQuotas quotas;
   private final EnginePositions positions;
- private final ChangeLog changes;
+  private final ChangeLog changes;
 
   /** The entries of the plans that were released since the last compaction started. */
   private long releasedEntryCount;
@@ -61,7 +61,12 @@ final class Retention {
   private long minDeferredSeconds = Long.MAX_VALUE;
 
   Retention(
-      ResourceIndex resources, PlanTable plans, OperatorQuotas quotas, EnginePositions positions, ChangeLog changes) { this.changes = changes;
+      ResourceIndex resources,
+      PlanTable plans,
+      OperatorQuotas quotas,
+      EnginePositions positions,
+      ChangeLog changes) {
+    this.changes = changes;
     this.positions = positions;
     this.resources = resources;
     this.plans = plans;
@@ -126,9 +131,11 @@ final class Retention {
   /** Returns whether an applied attempt of the plan would still have its row. */
   boolean isRowRetained(PlanCodec.Preamble plan) {
     if (plan.latestEndSeconds() != 0) {
-      return plan.latestEndSeconds() > getSeconds(positions.appendPosition) - PlanValidator.MAX_PAST_SECONDS;
+      return plan.latestEndSeconds()
+          > getSeconds(positions.appendPosition) - PlanValidator.MAX_PAST_SECONDS;
     }
-    // A cancellation lies above its target, unless that was lost and saved again. A salvage can lose
+    // A cancellation lies above its target, unless that was lost and saved again. A salvage can
+    // lose
     // any target, and a forced recovery of an earlier release could lose one of several.
     if (plan.replaces().size() != 1 || changes.getConfiguration().mayLackTargets()) {
       return false;

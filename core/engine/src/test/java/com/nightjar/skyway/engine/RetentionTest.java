@@ -1,7 +1,5 @@
 package com.nightjar.skyway.engine;
 
-import com.nightjar.skyway.model.ConfigurationChange;
-import com.nightjar.skyway.model.DamagedZones;
 import static com.nightjar.skyway.engine.ScriptedShard.BASE_SECONDS;
 import static com.nightjar.skyway.engine.ScriptedShard.CELL;
 import static com.nightjar.skyway.engine.ScriptedShard.DISTANT_CELL;
@@ -14,6 +12,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.model.AreaSelection;
 import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.ConfigurationChange;
+import com.nightjar.skyway.model.DamagedZones;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Window;

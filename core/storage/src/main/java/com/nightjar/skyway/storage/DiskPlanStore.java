@@ -50,7 +50,8 @@ public final class DiskPlanStore implements PlanStore, Closeable {
   private final int partition;
   private final StoreMarkers markers;
   private final String divergence;
-  private final PlanIndex index; private final IdIndex ids;
+  private final PlanIndex index;
+  private final IdIndex ids;
   private final BlockWriter blockWriter;
   private final BlockReader blocks;
   private final BackgroundWorker worker;
@@ -86,16 +87,21 @@ public final class DiskPlanStore implements PlanStore, Closeable {
   private DiskPlanStore(
       Path directory,
       ShardMap shardMap,
-      int partition, Checkpoint checkpoint, PlanIndex index, IdIndex ids, StubTable stubs,
+      int partition,
+      Checkpoint checkpoint,
+      PlanIndex index,
+      IdIndex ids,
+      StubTable stubs,
       Consumer<IOException> failureHandler)
       throws IOException {
-    
+
     this.directory = directory;
     this.shardMap = shardMap;
     this.partition = partition;
     markers = new StoreMarkers(directory);
     divergence = markers.readDivergence();
-    this.index = index; this.ids = ids;
+    this.index = index;
+    this.ids = ids;
     this.blockWriter = new BlockWriter(directory, checkpoint);
     this.failureHandler = failureHandler;
     base = index.readBase();
@@ -106,7 +112,10 @@ public final class DiskPlanStore implements PlanStore, Closeable {
     reclaimer =
         new SpaceReclaimer(
             directory,
-            blocks, index, ids, stubs,
+            blocks,
+            index,
+            ids,
+            stubs,
             corruption ->
                 failureHandler.accept(
                     BackgroundWorker.convertFailure(markers.recordCorruption(corruption))));
@@ -126,10 +135,9 @@ public final class DiskPlanStore implements PlanStore, Closeable {
     durableAppendPosition = through;
     durableThrough = DeferredAttemptSet.getCompletePosition(durableAttempts, through);
     index.migrateIds(ids);
- if (!index.hasAllTerms()) {
+    if (!index.hasAllTerms()) {
       postingCollector.addMissingTerms(directory, blocks, index);
     }
-    
   }
 
   /**
@@ -156,17 +164,23 @@ public final class DiskPlanStore implements PlanStore, Closeable {
     try {
       stubs.openIfPresent(index.readStubFlushCount());
       Checkpoint checkpoint = index.readCheckpoint();
-      ids = new IdIndex(indexDirectory, index.readRunCount(), failure -> {
-        if (failure.getCause() instanceof CorruptDataException corruption) {
-          var _ = new StoreMarkers(directory).recordCorruption(corruption);
-        }
-        failureHandler.accept(failure);
-      });
+      ids =
+          new IdIndex(
+              indexDirectory,
+              index.readRunCount(),
+              failure -> {
+                if (failure.getCause() instanceof CorruptDataException corruption) {
+                  var _ = new StoreMarkers(directory).recordCorruption(corruption);
+                }
+                failureHandler.accept(failure);
+              });
       return new DiskPlanStore(
           directory, shardMap, identity.partition(), checkpoint, index, ids, stubs, failureHandler);
     } catch (IOException | RuntimeException exception) {
-      if (ids != null) { ids.close(); }
- stubs.close();
+      if (ids != null) {
+        ids.close();
+      }
+      stubs.close();
       index.close();
       throw exception;
     }
@@ -235,7 +249,8 @@ public final class DiskPlanStore implements PlanStore, Closeable {
       return plan;
     }
     for (long position : markers.readChecked(() -> ids.listPositions(id))) {
-      if (findPlanAtPosition(position) instanceof DecidedPlan candidate && candidate.getId().equals(id)) {
+      if (findPlanAtPosition(position) instanceof DecidedPlan candidate
+          && candidate.getId().equals(id)) {
         return candidate;
       }
     }
@@ -463,7 +478,8 @@ public final class DiskPlanStore implements PlanStore, Closeable {
   /** Makes everything through the last {@link #advanceThrough} durable, and raises any failure. */
   @Override
   public void close() throws IOException {
-    try (index; ids;
+    try (index;
+        ids;
         stubs;
         blocks;
         blockWriter;
@@ -544,7 +560,8 @@ public final class DiskPlanStore implements PlanStore, Closeable {
       batch.visitIds(entries::addPlan);
       batchLatePlans.forEach(plan -> entries.addPlan(plan.position(), plan.getId()));
       long runCount = entries.getPlanCount() == 0 ? 0 : ids.writeRun(entries);
-      index.writeCheckpoint(batch, changes, postings, filingTimes, checkpoint, runCount, this::findPosition);
+      index.writeCheckpoint(
+          batch, changes, postings, filingTimes, checkpoint, runCount, this::findPosition);
       if (runCount > 0) {
         ids.commitRun();
       }

@@ -1,10 +1,10 @@
 package com.nightjar.skyway.storage;
 
 import com.nightjar.skyway.model.PlanId;
-import org.agrona.collections.LongArrayList;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Objects;
+import org.agrona.collections.LongArrayList;
 
 /**
  * The unsorted content of a new {@link IdRun}. A plan has two entries: one under a hash of its id,
@@ -47,7 +47,10 @@ final class IdEntries {
     long[] words = keys.toLongArray();
     for (int index = 0; index < sortedPositions.length; index++) {
       long position = positions.getLong(index);
-      int rank = sortedPositions[index] == position ? index : Arrays.binarySearch(sortedPositions, position);
+      int rank =
+          sortedPositions[index] == position
+              ? index
+              : Arrays.binarySearch(sortedPositions, position);
       words[2 * rank] = keys.getLong(2 * index) | rank;
       words[2 * rank + 1] = keys.getLong(2 * index + 1) | rank;
     }

@@ -1,24 +1,24 @@
 package com.nightjar.skyway.storage;
 
-import org.slf4j.LoggerFactory;
-import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.ArchivedRange;
+import com.nightjar.skyway.model.PlanId;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.Path;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.List;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
-import java.util.function.LongPredicate;
-import java.util.function.Consumer;
-import java.util.regex.Pattern;
-import java.util.regex.MatchResult;
-import java.util.stream.Stream;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
 
 /**
  * Finds the positions of stored plans by id or by label. Each checkpoint with plans adds a numbered
@@ -27,7 +27,8 @@ import java.util.concurrent.atomic.AtomicReference;
  * See journal/id-runs.md.
  */
 final class IdIndex implements AutoCloseable {
-  private static final Pattern FILE_NAME = Pattern.compile("ids-([0-9]{1,18})-([0-9]{1,18})\\.run(\\.tmp)?");
+  private static final Pattern FILE_NAME =
+      Pattern.compile("ids-([0-9]{1,18})-([0-9]{1,18})\\.run(\\.tmp)?");
 
   /** A run is merged with all later ones once that multiplies its size by this factor. */
   private static final int GROWTH_FACTOR = 6;
@@ -37,7 +38,8 @@ final class IdIndex implements AutoCloseable {
 
   private record Span(long first, long last) {
     static Span parseName(Path file) {
-      MatchResult name = FILE_NAME.matcher(String.valueOf(file.getFileName())).results().findFirst().orElseThrow();
+      MatchResult name =
+          FILE_NAME.matcher(String.valueOf(file.getFileName())).results().findFirst().orElseThrow();
       return new Span(Long.parseLong(name.group(1)), Long.parseLong(name.group(2)));
     }
   }
@@ -74,7 +76,10 @@ final class IdIndex implements AutoCloseable {
   /** Returns the position of {@code id} if it is stored, and rarely those of other plans. */
   List<Long> listPositions(PlanId id) {
     List<Long> positions = new ArrayList<>();
-    visitKey(IdEntries.getIdKey(id), Long.MIN_VALUE, position -> positions.contains(position) || positions.add(position));
+    visitKey(
+        IdEntries.getIdKey(id),
+        Long.MIN_VALUE,
+        position -> positions.contains(position) || positions.add(position));
     return positions;
   }
 
@@ -148,7 +153,11 @@ final class IdIndex implements AutoCloseable {
       files =
           paths
               .filter(file -> FILE_NAME.matcher(String.valueOf(file.getFileName())).matches())
-              .sorted(Comparator.comparing(Span::parseName, Comparator.comparingLong(Span::first).thenComparingLong(span -> -span.last())))
+              .sorted(
+                  Comparator.comparing(
+                      Span::parseName,
+                      Comparator.comparingLong(Span::first)
+                          .thenComparingLong(span -> -span.last())))
               .toList();
     }
     // A killed process may have left the rename of a merge in a volatile cache.
@@ -186,7 +195,11 @@ final class IdIndex implements AutoCloseable {
         return true;
       } catch (IOException failure) {
         if (!isMergingCancelled) {
-          LoggerFactory.getLogger(IdIndex.class).error("Cannot merge the ids in {}; the next checkpoint tries again", directory, failure);
+          LoggerFactory.getLogger(IdIndex.class)
+              .error(
+                  "Cannot merge the ids in {}; the next checkpoint tries again",
+                  directory,
+                  failure);
         }
         return false;
       }
@@ -194,10 +207,17 @@ final class IdIndex implements AutoCloseable {
   }
 
   private void mergeRuns(List<IdRun> inputs, LongPredicate isRemoved) throws IOException {
-    Span span = new Span(Span.parseName(inputs.getFirst().file).first(), Span.parseName(inputs.getLast().file).last());
-    writeFile(span, inputs.stream().mapToLong(IdRun::getPlanCount).sum(), writer -> mergeEntries(inputs, isRemoved, writer));
+    Span span =
+        new Span(
+            Span.parseName(inputs.getFirst().file).first(),
+            Span.parseName(inputs.getLast().file).last());
+    writeFile(
+        span,
+        inputs.stream().mapToLong(IdRun::getPlanCount).sum(),
+        writer -> mergeEntries(inputs, isRemoved, writer));
     IdRun output = new IdRun(resolveFile(span));
-    runs.updateAndGet(current -> current.stream().map(run -> inputs.contains(run) ? output : run).distinct().toList());
+    runs.updateAndGet(current ->
+        current.stream().map(run -> inputs.contains(run) ? output : run).distinct().toList());
     inputs.forEach(IdRun::close);
     for (IdRun input : inputs) {
       if (!input.file.equals(output.file)) {
@@ -206,8 +226,13 @@ final class IdIndex implements AutoCloseable {
     }
   }
 
-  private void mergeEntries(List<IdRun> inputs, LongPredicate isRemoved, IdRun.Writer writer) throws IOException {
-    IdRun.Cursor[] cursors = inputs.stream().map(IdRun::openCursor).filter(IdRun.Cursor::readEntry).toArray(IdRun.Cursor[]::new);
+  private void mergeEntries(List<IdRun> inputs, LongPredicate isRemoved, IdRun.Writer writer)
+      throws IOException {
+    IdRun.Cursor[] cursors =
+        inputs.stream()
+            .map(IdRun::openCursor)
+            .filter(IdRun.Cursor::readEntry)
+            .toArray(IdRun.Cursor[]::new);
     for (int cursorCount = cursors.length; cursorCount > 0; ) {
       if (isMergingCancelled) {
         throw new InterruptedIOException("the store is closed");
@@ -229,7 +254,8 @@ final class IdIndex implements AutoCloseable {
   private void writeFile(Span span, long planCapacity, EntrySource source) throws IOException {
     Path file = resolveFile(span);
     Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
-    try (FileChannel channel = FileChannel.open(temporaryFile, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+    try (FileChannel channel =
+        FileChannel.open(temporaryFile, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
       IdRun.Writer writer = new IdRun.Writer(channel, planCapacity);
       source.writeTo(writer);
       writer.finishRun();

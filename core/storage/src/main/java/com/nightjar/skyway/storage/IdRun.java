@@ -1,8 +1,8 @@
 package com.nightjar.skyway.storage;
 
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
 import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -42,7 +42,8 @@ final class IdRun implements AutoCloseable {
     }
 
     long getEntryPage() {
-      return getSamplePage() + WordPages.countPages(2 * Math.ceilDiv(2 * planCapacity, SAMPLE_INTERVAL));
+      return getSamplePage()
+          + WordPages.countPages(2 * Math.ceilDiv(2 * planCapacity, SAMPLE_INTERVAL));
     }
   }
 
@@ -119,7 +120,9 @@ final class IdRun implements AutoCloseable {
     }
 
     boolean isAbove(Cursor other) {
-      return key == other.key ? position > other.position : Long.compareUnsigned(key, other.key) > 0;
+      return key == other.key
+          ? position > other.position
+          : Long.compareUnsigned(key, other.key) > 0;
     }
   }
 
@@ -137,9 +140,11 @@ final class IdRun implements AutoCloseable {
       WordPages header = openArray(0);
       layout = new Layout(header.readWord(0));
       entryCount = header.readWord(1);
-      long byteCount = (layout.getEntryPage() + WordPages.countPages(2 * entryCount)) * WordPages.PAGE_BYTES;
+      long byteCount =
+          (layout.getEntryPage() + WordPages.countPages(2 * entryCount)) * WordPages.PAGE_BYTES;
       if (content.byteSize() != byteCount) {
-        throw new CorruptDataException(file, "its size is %d bytes, expected %d".formatted(content.byteSize(), byteCount));
+        throw new CorruptDataException(
+            file, "its size is %d bytes, expected %d".formatted(content.byteSize(), byteCount));
       }
     } catch (IOException | RuntimeException failure) {
       arena.close();
@@ -155,16 +160,27 @@ final class IdRun implements AutoCloseable {
     return new Cursor(0);
   }
 
-  /** Visits the rising positions of {@code key} above {@code after}, until {@code visitor} returns false. */
+  /**
+   * Visits the rising positions of {@code key} above {@code after}, until {@code visitor} returns
+   * false.
+   */
   void visitPositions(long key, long after, LongPredicate visitor) {
     if (IdEntries.isIdKey(key)
-        && (~openArray(FILTER_PAGE).readWord(layout.getFilterIndex(key)) & selectFilterBits(key)) != 0) {
+        && (~openArray(FILTER_PAGE).readWord(layout.getFilterIndex(key)) & selectFilterBits(key))
+            != 0) {
       return;
     }
     long sampleCount = Math.ceilDiv(entryCount, SAMPLE_INTERVAL);
-    long endIndex = SAMPLE_INTERVAL * findEntryAbove(layout.getSamplePage(), 0, sampleCount, key, after);
+    long endIndex =
+        SAMPLE_INTERVAL * findEntryAbove(layout.getSamplePage(), 0, sampleCount, key, after);
     Cursor cursor =
-        new Cursor(findEntryAbove(layout.getEntryPage(), Math.max(0, endIndex - SAMPLE_INTERVAL), Math.min(entryCount, endIndex), key, after));
+        new Cursor(
+            findEntryAbove(
+                layout.getEntryPage(),
+                Math.max(0, endIndex - SAMPLE_INTERVAL),
+                Math.min(entryCount, endIndex),
+                key,
+                after));
     while (cursor.readEntry() && cursor.key == key) {
       if (!visitor.test(cursor.position)) {
         return;
@@ -173,10 +189,14 @@ final class IdRun implements AutoCloseable {
   }
 
   @Override
-  public void close() { if (arena.scope().isAlive()) { arena.close(); }
+  public void close() {
+    if (arena.scope().isAlive()) {
+      arena.close();
+    }
   }
 
-  private long findEntryAbove(long firstPage, long startIndex, long endIndex, long key, long position) {
+  private long findEntryAbove(
+      long firstPage, long startIndex, long endIndex, long key, long position) {
     WordPages array = openArray(firstPage);
     return startIndex
         + BinarySearch.findFirstIndex(

@@ -43,7 +43,6 @@ final class IndexSweeper {
 
   private boolean isRemoved(ByteBuffer key) {
     return switch (key.get()) {
-      
       case PlanIndex.REPLACEMENT_TAG -> range.isRemoved(key.getLong());
       case PlanIndex.LATE_PLAN_TAG -> isLatePlanRemoved(key.getLong());
 

@@ -29,10 +29,8 @@ public record IndexTerm(long key, long signature, boolean isLabel) {
   private static final long CLOSURE = 8;
   private static final long INACTIVE_TARGET = 9;
   private static final long CHANGE = 10;
-  
-  
 
-  private static final long DAY_SECONDS = 86_400;
+  static final long DAY_SECONDS = 86_400;
   private static final int SIGNATURE_BIT_COUNT = 8;
   private static final long REPLACEMENT_SIGNATURE = selectBits(combineHash(WITHDRAWAL, 0));
 
@@ -97,15 +95,13 @@ public record IndexTerm(long key, long signature, boolean isLabel) {
   }
 
   /** Returns a 64-bit Bloom filter of the terms that follow from a plan's header and verdict. */
-  static long computeSignature(DecidedPlan plan, PlanCodec.Header header) {
+  static long computeSignature(DecidedPlan plan, PlanCodec.Preamble preamble) {
     Status status = plan.verdict().status();
     return selectBits(combineHash(plan.getId().prefix() & PlanId.REFERENCE_MASK, 0))
-        | selectBits(getOperatorKey(header.operator()))
+        | selectBits(getOperatorKey(PlanCodec.decodeOperator(plan.plan().content())))
         | (status == Status.ADMITTED ? 0 : ofStatus(status, null).signature)
-        | (header.replaces().isEmpty() ? 0 : REPLACEMENT_SIGNATURE);
+        | (preamble.replaces().isEmpty() ? 0 : REPLACEMENT_SIGNATURE);
   }
-
-  
 
   static long getOperatorKey(String operator) {
     return hashText(OPERATOR, operator);

@@ -24,7 +24,8 @@ final class OrderedPlans {
 
   private final Predicate<PlanId> isHomePlan;
   private final BlockReader blocks;
-  private final PlanIndex index; private final IdIndex ids;
+  private final PlanIndex index;
+  private final IdIndex ids;
   private final StoreMarkers markers;
 
   /**
@@ -52,10 +53,13 @@ final class OrderedPlans {
       int partition,
       Checkpoint checkpoint,
       BlockReader blocks,
-      PlanIndex index, IdIndex ids, StoreMarkers markers) {
+      PlanIndex index,
+      IdIndex ids,
+      StoreMarkers markers) {
     isHomePlan = id -> shardMap.getHomePartition(id) == partition;
     this.blocks = blocks;
-    this.index = index; this.ids = ids;
+    this.index = index;
+    this.ids = ids;
     this.markers = markers;
     openBatch = new PlanBatch(shardMap, partition, checkpoint.through(), checkpoint.summary());
     blockSummary = checkpoint.summary();

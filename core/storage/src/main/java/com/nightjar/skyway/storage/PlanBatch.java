@@ -75,11 +75,11 @@ final class PlanBatch {
       summary.writeTo(openBlock);
     }
     openBlock.writeSized(plan, DecidedPlan::writeTo);
-    PlanCodec.Header header = PlanCodec.decodeHeader(plan.plan().content());
+    PlanCodec.Preamble preamble = PlanCodec.decodePreamble(plan.plan().content());
     buffers.signatures.addLong(plan.position());
-    buffers.signatures.addLong(IndexTerm.computeSignature(plan, header));
-    openLatestEndSeconds = Math.max(openLatestEndSeconds, header.latestEndSeconds());
-    List<PlanId> targets = header.replaces();
+    buffers.signatures.addLong(IndexTerm.computeSignature(plan, preamble));
+    openLatestEndSeconds = Math.max(openLatestEndSeconds, preamble.latestEndSeconds());
+    List<PlanId> targets = preamble.replaces();
     if (isHomePlan.test(plan.getId())) {
       summary = summary.addPlan(plan, targets);
     }

@@ -1,6 +1,5 @@
 package com.nightjar.skyway.storage;
 
-import java.util.function.ToLongFunction;
 import static com.nightjar.skyway.storage.IndexDatabase.createKey;
 import static com.nightjar.skyway.storage.IndexDatabase.encodeValue;
 import static com.nightjar.skyway.storage.IndexDatabase.findKey;
@@ -26,6 +25,7 @@ import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.CompressionType;
 import org.rocksdb.ReadOptions;
@@ -39,12 +39,12 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Keys: {@code b} holds the {@link StoreBase}, and {@code p} the position through which it is
  * freed; {@code c} holds the {@link Checkpoint} and the {@link StateIdentity}; {@code f} holds the
- * {@link FilingTimes}; {@code u} holds the run count of the {@link IdIndex}; {@code r} and a position hold
- * the {@link Replacement} of the plan there; {@code t}, the key of an {@link IndexTerm} and a
- * position hold further positions with that term; {@code v} says that every plan has its terms.
- * Under {@code d}, {@code l} and {@code m} are the deferred attempts, the {@link LatePlans} and
- * their summaries, by position. Each checkpoint is one sorted table file that the database ingests,
- * so its log and memtable stay empty.
+ * {@link FilingTimes}; {@code u} holds the run count of the {@link IdIndex}; {@code r} and a
+ * position hold the {@link Replacement} of the plan there; {@code t}, the key of an {@link
+ * IndexTerm} and a position hold further positions with that term; {@code v} says that every plan
+ * has its terms. Under {@code d}, {@code l} and {@code m} are the deferred attempts, the {@link
+ * LatePlans} and their summaries, by position. Each checkpoint is one sorted table file that the
+ * database ingests, so its log and memtable stay empty.
  */
 final class PlanIndex implements AutoCloseable {
   /** Returned for an id that is not stored. */
@@ -57,8 +57,9 @@ final class PlanIndex implements AutoCloseable {
   private static final byte[] CHECKPOINT_KEY = {'c'};
   private static final byte DEFERRED_TAG = 'd';
   private static final byte[] FILING_TIMES_KEY = {'f'};
+
   /** Up to format 3, this tag and an id hold the position of the plan. */
- private static final byte ID_TAG = 'i';
+  private static final byte ID_TAG = 'i';
 
   static final byte LATE_PLAN_TAG = 'l';
   private static final byte LATE_SUMMARY_TAG = 'm';
@@ -194,8 +195,6 @@ final class PlanIndex implements AutoCloseable {
     return value == null ? null : decodeReplacement(value);
   }
 
-  
-
   /** Returns the replacements of the plans at the rising {@code positions}. */
   Map<Long, Replacement> findReplacements(long[] positions) {
     Map<Long, Replacement> replacementByPosition = new HashMap<>();
@@ -226,7 +225,8 @@ final class PlanIndex implements AutoCloseable {
    * Returns the lowest positions in (after, through] that have one of {@code terms}, at most {@code
    * limit}.
    */
-  NavigableSet<Long> listCandidates(IdIndex ids, List<IndexTerm> terms, long after, long through, int limit) {
+  NavigableSet<Long> listCandidates(
+      IdIndex ids, List<IndexTerm> terms, long after, long through, int limit) {
     NavigableSet<Long> positions = new TreeSet<>();
     LongSupplier getBound = () -> positions.size() < limit ? through : positions.last();
     LongConsumer addPosition =
@@ -242,10 +242,13 @@ final class PlanIndex implements AutoCloseable {
         RocksIterator iterator = database.newIterator(readOptions)) {
       for (IndexTerm term : terms) {
         if (term.isLabel()) {
-          ids.visitLabel(term.key(), after, position -> {
-            addPosition.accept(position);
-            return position < getBound.getAsLong();
-          });
+          ids.visitLabel(
+              term.key(),
+              after,
+              position -> {
+                addPosition.accept(position);
+                return position < getBound.getAsLong();
+              });
         } else {
           iterator.seek(createKey(TERM_TAG, term.key(), after & Postings.BUCKET_MASK));
           visitPostings(iterator, term.key(), getBound, addPosition);
@@ -264,7 +267,12 @@ final class PlanIndex implements AutoCloseable {
 
   /** Durably adds the terms of plans that are already stored. A repetition changes nothing. */
   void addTerms(Postings postings, boolean isComplete) throws IOException {
-    ingestTable(table -> { writeTerms(postings, table); if (isComplete) { table.put(TERMS_COMPLETE_KEY, new byte[1]); } });
+    ingestTable(table -> {
+      writeTerms(postings, table);
+      if (isComplete) {
+        table.put(TERMS_COMPLETE_KEY, new byte[1]);
+      }
+    });
   }
 
   /** Moves the ids of a store of up to format 3 into {@code ids}. After a crash it starts again. */
@@ -289,10 +297,17 @@ final class PlanIndex implements AutoCloseable {
     long runCount = 0;
     for (ByteBuffer key = findKey(iterator, ID_TAG); key != null; ) {
       LoggerFactory.getLogger(PlanIndex.class)
-          .info("Indexing the ids in {}: {} plans so far", directory, runCount * IDS_PER_MIGRATION_RUN);
+          .info(
+              "Indexing the ids in {}: {} plans so far",
+              directory,
+              runCount * IDS_PER_MIGRATION_RUN);
       IdEntries entries = new IdEntries();
-      for (; key != null && entries.getPlanCount() < IDS_PER_MIGRATION_RUN; key = findKey(iterator, ID_TAG)) {
-        entries.addPlan(ByteBuffer.wrap(iterator.value()).getLong(), new PlanId(key.getLong(), key.getLong(), key.getLong()));
+      for (;
+          key != null && entries.getPlanCount() < IDS_PER_MIGRATION_RUN;
+          key = findKey(iterator, ID_TAG)) {
+        entries.addPlan(
+            ByteBuffer.wrap(iterator.value()).getLong(),
+            new PlanId(key.getLong(), key.getLong(), key.getLong()));
         iterator.next();
       }
       runCount = ids.writeRun(entries);
@@ -301,27 +316,34 @@ final class PlanIndex implements AutoCloseable {
     return runCount;
   }
 
-  /** Atomically and durably adds the keys of {@code batch} and replaces the checkpoint.
- *
- * @param runCount the new run count, or 0 if it is unchanged
- */
+  /**
+   * Atomically and durably adds the keys of {@code batch} and replaces the checkpoint.
+   *
+   * @param runCount the new run count, or 0 if it is unchanged
+   */
   void writeCheckpoint(
       PlanBatch batch,
       OutOfOrderChanges changes,
       Postings postings,
       FilingTimes filingTimes,
-      Checkpoint checkpoint, long runCount, ToLongFunction<PlanId> findPosition) throws IOException { BinaryWriter writer = new BinaryWriter(128);
+      Checkpoint checkpoint,
+      long runCount,
+      ToLongFunction<PlanId> findPosition)
+      throws IOException {
+    BinaryWriter writer = new BinaryWriter(128);
     checkpoint.writeTo(writer);
     writer.writeString(identity.formatText());
     ingestTable(table -> {
       table.put(CHECKPOINT_KEY, writer.toByteArray());
       writeDeferredAttempts(changes, table);
       table.put(FILING_TIMES_KEY, encodeValue(filingTimes::writeTo));
-      
+
       writeLatePlans(changes, table);
       writeReplacements(batch, changes.latePlans(), findPosition, table);
       writeTerms(postings, table);
-      if (runCount > 0) { writeRunCount(runCount, table); }
+      if (runCount > 0) {
+        writeRunCount(runCount, table);
+      }
       table.put(TERMS_COMPLETE_KEY, new byte[1]);
     });
   }
@@ -340,12 +362,10 @@ final class PlanIndex implements AutoCloseable {
     database.ingestTable(INCOMING_FILE_NAME, writer);
   }
 
-  private static void writeTerms(Postings postings, SstFileWriter table)
-      throws RocksDBException {
+  private static void writeTerms(Postings postings, SstFileWriter table) throws RocksDBException {
     for (Postings.PostingList list : postings.encodeLists()) {
       table.put(createKey(TERM_TAG, list.key(), list.firstPosition()), list.differences());
     }
-    
   }
 
   private static void visitPostings(
@@ -372,8 +392,6 @@ final class PlanIndex implements AutoCloseable {
     ByteBuffer key = findKey(iterator, REPLACEMENT_TAG);
     return key == null ? Long.MAX_VALUE : key.getLong();
   }
-
-  
 
   private static ByteBuffer putId(ByteBuffer buffer, PlanId id) {
     return buffer.putLong(id.prefix()).putLong(id.hashHigh()).putLong(id.hashLow());
@@ -429,7 +447,12 @@ final class PlanIndex implements AutoCloseable {
     }
   }
 
-  private static void writeReplacements(PlanBatch batch, List<DecidedPlan> latePlans, ToLongFunction<PlanId> findPosition, SstFileWriter table) throws RocksDBException {
+  private static void writeReplacements(
+      PlanBatch batch,
+      List<DecidedPlan> latePlans,
+      ToLongFunction<PlanId> findPosition,
+      SstFileWriter table)
+      throws RocksDBException {
     Map<Long, Replacement> replacementByPosition = new TreeMap<>();
     ReplacementTable.Visitor addReplacement =
         (target, hint, replacement) -> {

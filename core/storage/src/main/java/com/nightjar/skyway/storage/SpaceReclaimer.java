@@ -27,7 +27,8 @@ final class SpaceReclaimer implements AutoCloseable {
 
   private final Path dataFile;
   private final BlockReader blocks;
-  private final PlanIndex index; private final IdIndex ids;
+  private final PlanIndex index;
+  private final IdIndex ids;
   private final StubTable stubs;
   private final Consumer<CorruptDataException> corruptionHandler;
   private final BackgroundWorker worker;
@@ -41,12 +42,15 @@ final class SpaceReclaimer implements AutoCloseable {
   SpaceReclaimer(
       Path directory,
       BlockReader blocks,
-      PlanIndex index, IdIndex ids, StubTable stubs,
+      PlanIndex index,
+      IdIndex ids,
+      StubTable stubs,
       Consumer<CorruptDataException> corruptionHandler) {
     this.corruptionHandler = corruptionHandler;
     dataFile = directory.resolve(BlockWriter.DATA_FILE_NAME);
     this.blocks = blocks;
-    this.index = index; this.ids = ids;
+    this.index = index;
+    this.ids = ids;
     this.stubs = stubs;
     freedThrough = index.readFreedThrough();
     requestedThrough = freedThrough;
@@ -84,7 +88,8 @@ final class SpaceReclaimer implements AutoCloseable {
   public void close() {
     if (!isClosed()) {
       closeSignal.countDown();
-      index.cancelCompactions(); ids.cancelMerges();
+      index.cancelCompactions();
+      ids.cancelMerges();
       worker.close();
     }
   }
@@ -116,7 +121,8 @@ final class SpaceReclaimer implements AutoCloseable {
   }
 
   private long freeRange(ArchivedRange range) throws IOException {
-    punchBlocks(range); ids.deleteRemovedPlans(range);
+    punchBlocks(range);
+    ids.deleteRemovedPlans(range);
     index.deleteRemovedKeys(range, this::isClosed);
     freedThrough = range.through();
     return freedThrough;

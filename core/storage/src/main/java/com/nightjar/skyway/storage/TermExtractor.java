@@ -33,11 +33,6 @@ final class TermExtractor {
   private long operatorFlightsKey;
   private boolean hasClosure;
 
-  // The days and the last zone of the previous reservation, whose keys are not visited again.
-  private long firstDay;
-  private long lastDay;
-  private int previousZone;
-
   /**
    * {@code findOperatorKey} is a cheap guess: a target is read unless it returns the filer's key.
    */
@@ -73,28 +68,36 @@ final class TermExtractor {
   }
 
   private void visitReservations() {
-    firstDay = Long.MIN_VALUE;
+    int resolution = groups.getResolution();
+    int zoneShift = Cells.DIGIT_BITS * (resolution - Zones.getZoneResolution(resolution));
+    // The starts of the previous group's first and last day, and its zone. Their keys are visited.
+    long firstDaySeconds = Long.MIN_VALUE;
+    long lastDaySeconds = Long.MIN_VALUE;
+    long zonePath = -1;
     for (int group = 0; group < groups.getGroupCount(); group++) {
       long startSeconds = groups.getStartSeconds(groups.getReservationIndex(group));
       long endSeconds = groups.getEndSeconds(groups.getReservationIndex(group));
-      if (IndexTerm.getDay(startSeconds) != firstDay
-          || IndexTerm.getDay(endSeconds - 1) != lastDay) {
-        firstDay = IndexTerm.getDay(startSeconds);
-        lastDay = IndexTerm.getDay(endSeconds - 1);
-        previousZone = -1;
+      if (!isInDay(startSeconds, firstDaySeconds) || !isInDay(endSeconds - 1, lastDaySeconds)) {
+        firstDaySeconds = IndexTerm.getDay(startSeconds) * IndexTerm.DAY_SECONDS;
+        lastDaySeconds = IndexTerm.getDay(endSeconds - 1) * IndexTerm.DAY_SECONDS;
+        zonePath = -1;
         IndexTerm.visitDayKeys(operatorFlightsKey, startSeconds, endSeconds, visitor);
       }
-      long mask = groups.getResolution() < MIN_GROUPED_RESOLUTION ? groups.getMask(group) : 1;
+      long mask = resolution < MIN_GROUPED_RESOLUTION ? groups.getMask(group) : 1;
       for (; mask != 0; mask &= mask - 1) {
         long path =
             groups.getPrefix(group) << CellGroups.GROUP_BITS | Long.numberOfTrailingZeros(mask);
-        int zone = Zones.getCellZone(Cells.createCell(path, groups.getResolution()));
-        if (zone != previousZone) {
-          previousZone = zone;
+        if (path >>> zoneShift != zonePath) {
+          zonePath = path >>> zoneShift;
+          int zone = Zones.getCellZone(Cells.createCell(path, resolution));
           IndexTerm.visitDayKeys(IndexTerm.getFlightsKey(zone), startSeconds, endSeconds, visitor);
         }
       }
     }
+  }
+
+  private static boolean isInDay(long seconds, long dayStartSeconds) {
+    return seconds >= dayStartSeconds && seconds < dayStartSeconds + IndexTerm.DAY_SECONDS;
   }
 
   private void visitEffects(DecidedPlan plan, String operator, long operatorKey) {

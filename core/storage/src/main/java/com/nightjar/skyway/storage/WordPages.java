@@ -100,7 +100,8 @@ final class WordPages {
     if ((index + 1) * PAGE_BYTES > content.byteSize()) {
       throw new CorruptDataException(file, "it ends before page " + index);
     }
-    MemorySegment.copy(content, ValueLayout.JAVA_BYTE, index * PAGE_BYTES, pageBytes, 0, PAGE_BYTES);
+    MemorySegment.copy(
+        content, ValueLayout.JAVA_BYTE, index * PAGE_BYTES, pageBytes, 0, PAGE_BYTES);
     if (page.getInt(INDEX_OFFSET) != (int) index
         || page.getInt(CHECKSUM_OFFSET) != DurableFiles.computeChecksum(page, 0, CHECKSUM_OFFSET)) {
       throw new CorruptDataException(file, "checksum mismatch in page " + index);

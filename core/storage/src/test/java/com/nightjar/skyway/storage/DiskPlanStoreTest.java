@@ -160,7 +160,7 @@ class DiskPlanStoreTest extends PlanStoreContract {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {".blocks", ".descriptors", ".sst", ".run",  "CURRENT"})
+  @ValueSource(strings = {".blocks", ".descriptors", ".sst", ".run", "CURRENT"})
   void missingFileIsCorruption(String suffix) throws IOException {
     writePlans(plans);
     try (Stream<Path> files = Files.walk(directory)) {
@@ -217,7 +217,7 @@ class DiskPlanStoreTest extends PlanStoreContract {
     closeStore();
     try (RocksDB database = RocksDB.open(directory.resolve("index").toString())) {
       database.deleteRange(new byte[] {'t'}, new byte[] {'u'});
- database.delete(new byte[] {'v'});
+      database.delete(new byte[] {'v'});
     }
     store = openStore();
 

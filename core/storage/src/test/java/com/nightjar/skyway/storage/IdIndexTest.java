@@ -1,23 +1,24 @@
 package com.nightjar.skyway.storage;
 
-import com.nightjar.skyway.model.PlanId;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.io.TempDir;
+
+import com.nightjar.skyway.model.PlanId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
-import java.util.stream.LongStream;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(120)
 class IdIndexTest {
@@ -117,7 +118,11 @@ class IdIndexTest {
     List<Long> positions = new ArrayList<>();
     index.visitLabel(0, 30, positions::add);
     assertThat(positions)
-        .isEqualTo(LongStream.rangeClosed(31, ids.size()).filter(position -> position % 3 == 0).boxed().toList());
+        .isEqualTo(
+            LongStream.rangeClosed(31, ids.size())
+                .filter(position -> position % 3 == 0)
+                .boxed()
+                .toList());
   }
 
   private void addRun(IdIndex index, int planCount) throws IOException {
@@ -128,7 +133,9 @@ class IdIndexTest {
   private IdEntries createEntries(int planCount) {
     IdEntries entries = new IdEntries();
     for (int count = 0; count < planCount; count++) {
-      ids.add(new PlanId(ids.size() % 3 == 2 ? 7 : random.nextLong(), random.nextLong(), random.nextLong()));
+      ids.add(
+          new PlanId(
+              ids.size() % 3 == 2 ? 7 : random.nextLong(), random.nextLong(), random.nextLong()));
       entries.addPlan(ids.size(), ids.getLast());
     }
     return entries;

@@ -1,8 +1,8 @@
 package com.nightjar.skyway.storage;
 
-import com.nightjar.skyway.model.BinaryWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nightjar.skyway.model.BinaryWriter;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.PlanId;
@@ -56,12 +56,14 @@ class LongStoreTest {
     }
     if (isUpgraded) {
       // Up to format 3, RocksDB has a key for each id, and no run count.
-      try (RocksDB database = RocksDB.open(root.resolve("store-" + flightCount, "index").toString())) {
+      try (RocksDB database =
+          RocksDB.open(root.resolve("store-" + flightCount, "index").toString())) {
         database.delete(new byte[] {'u'});
         for (int index = 0; index < flightCount; index++) {
           BinaryWriter key = new BinaryWriter(32).writeVarint('i');
           expectedIds.get(index).writeTo(key);
-          database.put(key.toByteArray(), new BinaryWriter(8).writeLong((index + 1L) << 30).toByteArray());
+          database.put(
+              key.toByteArray(), new BinaryWriter(8).writeLong((index + 1L) << 30).toByteArray());
         }
       }
     }

@@ -120,9 +120,11 @@ final class EngineDriver implements EngineListener, Closeable {
     engine = Engines.createEngine(config, store, this);
   }
 
-  DiskPlanStore getStore() { return store; }
+  DiskPlanStore getStore() {
+    return store;
+  }
 
- Engine getEngine() {
+  Engine getEngine() {
     return engine;
   }
 

@@ -6,10 +6,10 @@ import com.nightjar.skyway.workload.Profile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.agrona.IoUtil;
-import java.util.List;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
+import org.agrona.IoUtil;
 
 /**
  * Times the two ways in which a starting node fills an engine: from its own store, and from a
@@ -36,7 +36,9 @@ public final class LoadBenchmark {
   }
 
   private static void copyPlans(PlanStore source, EngineDriver target) {
-    for (int index = 0; PlanLog.getPosition(index) <= source.getAppendPosition(); index += PLANS_PER_CHUNK) {
+    for (int index = 0;
+        PlanLog.getPosition(index) <= source.getAppendPosition();
+        index += PLANS_PER_CHUNK) {
       long through = PlanLog.getPosition(index + PLANS_PER_CHUNK - 1);
       List<DecidedPlan> plans = new ArrayList<>();
       source.scanPlans(PlanLog.getPosition(index - 1), through, plans::add);
@@ -50,7 +52,12 @@ public final class LoadBenchmark {
     long startNanos = System.nanoTime();
     long startCpuNanos = readCpuNanos();
     step.run();
-    System.out.printf(Locale.ROOT, "%s: %.2f s elapsed, %.2f s of CPU%n", name, (System.nanoTime() - startNanos) / 1e9, (readCpuNanos() - startCpuNanos) / 1e9);
+    System.out.printf(
+        Locale.ROOT,
+        "%s: %.2f s elapsed, %.2f s of CPU%n",
+        name,
+        (System.nanoTime() - startNanos) / 1e9,
+        (readCpuNanos() - startCpuNanos) / 1e9);
   }
 
   private static long readCpuNanos() {

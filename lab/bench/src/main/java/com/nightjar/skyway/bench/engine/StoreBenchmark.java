@@ -7,29 +7,29 @@ import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Status;
+import com.nightjar.skyway.storage.Directories;
 import com.nightjar.skyway.storage.DiskPlanStore;
-import com.nightjar.skyway.storage.PlanStore;
 import com.nightjar.skyway.storage.IndexTerm;
+import com.nightjar.skyway.storage.PlanStore;
 import com.nightjar.skyway.storage.Resources;
 import com.nightjar.skyway.storage.StateIdentity;
-import com.nightjar.skyway.storage.Directories;
 import com.nightjar.skyway.workload.Profile;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.agrona.IoUtil;
-import org.agrona.collections.Long2LongHashMap;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.Collections;
-import java.util.Random;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Random;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
+import org.agrona.IoUtil;
+import org.agrona.collections.Long2LongHashMap;
 
 /**
  * Copies the decided plans of the rush into the stores of a node's partitions, and then reads them.
@@ -70,11 +70,17 @@ public final class StoreBenchmark {
     Path copies = Files.createTempDirectory(Path.of(arguments[0]), "copies-");
     try (Resources resources = new Resources()) {
       for (int partition = 0; partition < partitionCount; partition++) {
-        benchmark.stores.add(resources.addResource(openStore(copies.resolve("store-" + partition), partition, benchmark.shardMap)));
+        benchmark.stores.add(
+            resources.addResource(
+                openStore(copies.resolve("store-" + partition), partition, benchmark.shardMap)));
       }
-      benchmark.measureAppends(resources.addResource(openStore(sourceDirectory, 0, ShardMap.createHashed(1, airspace))), planCount);
+      benchmark.measureAppends(
+          resources.addResource(openStore(sourceDirectory, 0, ShardMap.createHashed(1, airspace))),
+          planCount);
       try (Stream<Path> files = Files.walk(copies)) {
-        printFigure("disk bytes per plan", (double) files.mapToLong(file -> file.toFile().length()).sum() / planCount);
+        printFigure(
+            "disk bytes per plan",
+            (double) files.mapToLong(file -> file.toFile().length()).sum() / planCount);
       }
       benchmark.measureReads();
     } finally {
@@ -82,17 +88,21 @@ public final class StoreBenchmark {
     }
   }
 
-  private static DiskPlanStore openStore(Path directory, int partition, ShardMap shardMap) throws IOException {
-    return DiskPlanStore.open(directory, StateIdentity.createStandalone(partition), shardMap, System.err::println);
+  private static DiskPlanStore openStore(Path directory, int partition, ShardMap shardMap)
+      throws IOException {
+    return DiskPlanStore.open(
+        directory, StateIdentity.createStandalone(partition), shardMap, System.err::println);
   }
 
-  private void measureAppends(PlanStore source, int planCount) throws IOException, InterruptedException {
+  private void measureAppends(PlanStore source, int planCount)
+      throws IOException, InterruptedException {
     ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     long callerNanos = 0;
     for (int index = 0; index < planCount; index += PLANS_PER_BATCH) {
       long through = PlanLog.getPosition(index + PLANS_PER_BATCH - 1);
       List<Runnable> steps = new ArrayList<>();
-      source.scanPlans(PlanLog.getPosition(index - 1), through, plan -> steps.add(prepareAppend(plan)));
+      source.scanPlans(
+          PlanLog.getPosition(index - 1), through, plan -> steps.add(prepareAppend(plan)));
       long startNanos = threads.getCurrentThreadCpuTime();
       steps.forEach(Runnable::run);
       stores.forEach(store -> store.advanceThrough(through));
@@ -121,7 +131,8 @@ public final class StoreBenchmark {
     }
     PlanStore store = getHomeStore(plan);
     List<PlanId> targets = PlanCodec.decodePreamble(plan.plan().content()).replaces();
-    long[] positions = targets.stream().mapToLong(id -> positionByHash.get(id.hashHigh())).toArray();
+    long[] positions =
+        targets.stream().mapToLong(id -> positionByHash.get(id.hashHigh())).toArray();
     return () -> {
       store.appendPlan(plan);
       for (int index = 0; index < positions.length; index++) {
@@ -132,19 +143,41 @@ public final class StoreBenchmark {
 
   private void measureReads() {
     Collections.shuffle(samples, new Random(1));
-    measureRead("plan by position", samples, (store, plan) -> plan.equals(store.findPlanAtPosition(plan.position())));
-    measureRead("plan by id", samples, (store, plan) -> plan.equals(store.findPlanById(plan.getId())));
-    measureRead("absent id", samples, (store, plan) -> store.findPlanById(new PlanId(plan.getId().prefix(), plan.getId().hashLow(), plan.getId().hashHigh())) == null);
-    measureListing("reference", (_, header) -> List.of(IndexTerm.ofLabel(header.operator(), header.reference())));
+    measureRead(
+        "plan by position",
+        samples,
+        (store, plan) -> plan.equals(store.findPlanAtPosition(plan.position())));
+    measureRead(
+        "plan by id", samples, (store, plan) -> plan.equals(store.findPlanById(plan.getId())));
+    measureRead(
+        "absent id",
+        samples,
+        (store, plan) ->
+            store.findPlanById(new PlanId(plan.getId().prefix(), plan.getId().hashHigh(), 0))
+                == null);
+    measureListing(
+        "reference",
+        (_, header) -> List.of(IndexTerm.ofLabel(header.operator(), header.reference())));
     measureListing("operator", (_, header) -> List.of(IndexTerm.ofOperator(header.operator())));
-    measureListing("zone", (plan, _) -> IndexTerm.listFlightTerms(plan.getId().getHomeZone(), Objects.requireNonNull(plan.plan().decodePlan().findFlightWindow())));
+    measureListing(
+        "zone",
+        (plan, _) ->
+            IndexTerm.listFlightTerms(
+                plan.getId().getHomeZone(),
+                Objects.requireNonNull(plan.plan().decodePlan().findFlightWindow())));
   }
 
   /** Reads one page that starts at an admitted flight. */
-  private void measureListing(String name, BiFunction<DecidedPlan, PlanCodec.Header, List<IndexTerm>> listTerms) {
+  private void measureListing(
+      String name, BiFunction<DecidedPlan, PlanCodec.Header, List<IndexTerm>> listTerms) {
     measureRead(
         "page by " + name,
-        samples.stream().filter(plan -> plan.verdict().status() == Status.ADMITTED && plan.plan().decodePlan().findFlightWindow() != null).limit(LISTING_COUNT).toList(),
+        samples.stream()
+            .filter(plan ->
+                plan.verdict().status() == Status.ADMITTED
+                    && plan.plan().decodePlan().findFlightWindow() != null)
+            .limit(LISTING_COUNT)
+            .toList(),
         (store, plan) -> {
           List<DecidedPlan> page = new ArrayList<>();
           store.scanCandidates(
@@ -156,7 +189,8 @@ public final class StoreBenchmark {
         });
   }
 
-  private void measureRead(String name, List<DecidedPlan> plans, BiPredicate<PlanStore, DecidedPlan> isResultCorrect) {
+  private void measureRead(
+      String name, List<DecidedPlan> plans, BiPredicate<PlanStore, DecidedPlan> isResultCorrect) {
     long startNanos = System.nanoTime();
     for (DecidedPlan plan : plans) {
       if (!isResultCorrect.test(getHomeStore(plan), plan)) {

@@ -7,7 +7,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
-/** Messages on their way from the bulk thread to a core thread. When full, it drops new ones. */
+/** Messages on their way from a socket to a core thread. When full, it drops new ones. */
 final class BulkInbox {
   /** Charged for each message besides its payload, so that empty messages are bounded too. */
   private static final int OVERHEAD_BYTES = 128;
@@ -24,6 +24,10 @@ final class BulkInbox {
       messages.add(
           new Message(sourceNode, ByteBuffer.allocate(payload.remaining()).put(payload).flip()));
     }
+  }
+
+  boolean isEmpty() {
+    return messages.isEmpty();
   }
 
   /** Delivers messages until {@code budgetBytes} is used up, so that live work gets its turn. */

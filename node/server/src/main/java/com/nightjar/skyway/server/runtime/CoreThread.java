@@ -1,5 +1,8 @@
 package com.nightjar.skyway.server.runtime;
 
+import java.util.concurrent.RejectedExecutionException;
+import java.lang.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.FastThreadLocalThread;
@@ -12,6 +15,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * stops the node.
  */
 final class CoreThread {
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
   private final FailureLatch failure;
   private final Thread thread;
   private final ManualIoEventLoop eventLoop;
@@ -43,6 +48,20 @@ final class CoreThread {
     thread.start();
   }
 
+  /** Ends the thread's present or next wait for its sockets. Any thread may call it. */
+  void wakeThread() {
+    try {
+      eventLoop.execute(() -> {});
+    } catch (RejectedExecutionException _) {
+      // The thread has ended.
+    }
+  }
+
+  /** Returns the thread's CPU time, or 0 while it does not run. */
+  long getCpuNanos() {
+    return Math.max(0, THREADS.getThreadCpuTime(thread.threadId()));
+  }
+
   /** Runs a callback from Netty, which would only log its exception and close the connection. */
   void runGuarded(Runnable callback) {
     try {
@@ -57,6 +76,7 @@ final class CoreThread {
   /** Waits for the current step to end, and closes the sockets. */
   void stopThread() throws InterruptedException {
     isStopping = true;
+    wakeThread();
     thread.join();
   }
 

@@ -161,7 +161,7 @@ final class QueuedReplicaService implements ReplicaService {
       handler.onError(
           new RequestException(
               ErrorCode.OVERLOADED,
-              "the queue of " + WorkerLoop.MAX_QUEUED_REQUEST_COUNT + " requests is full"));
+              "the queue of " + WorkerTask.MAX_QUEUED_REQUEST_COUNT + " requests is full"));
     }
   }
 }

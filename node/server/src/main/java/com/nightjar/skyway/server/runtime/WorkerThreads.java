@@ -1,5 +1,7 @@
 package com.nightjar.skyway.server.runtime;
 
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import com.nightjar.skyway.replica.GenerationStatus;
 import com.nightjar.skyway.replica.IntervalTimer;
 import com.nightjar.skyway.replica.MessageCategory;
@@ -18,17 +20,22 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** The threads of a node's workers, and the inputs that reach them from outside the replica. */
-final class WorkerThreads implements WorkerLoop.StepListener {
+final class WorkerThreads implements WorkerTask.StepListener {
   private static final long STATUS_INTERVAL_MICROS = 50_000;
-  private static final int SNAPSHOT_BYTES_PER_STEP = 1 << 20;
+
 
   private final StatusRegistry registry;
   private final WorkerSelector selector;
-  private final Worker networkWorker;
-  private final List<WorkerLoop> loops = new ArrayList<>();
-  private final BulkInbox snapshotInbox = new BulkInbox();
+  private final List<WorkerTask> tasks = new ArrayList<>();
+  private final WorkerTask networkTask;
+  private final StepScheduler decidingScheduler;
+
+  /** The read worker waits for the disk, so it shares no thread. */
+  private final StepScheduler readScheduler;
+
+  private final List<CoreThread> threads = new ArrayList<>();
   private final IntervalTimer statusTimer = new IntervalTimer(STATUS_INTERVAL_MICROS);
-  private final LoadProbe decidingProbe;
+
   private volatile NodeStatus status;
   private volatile String stallDescription = "";
   private volatile Runnable apiWakeup = () -> {};
@@ -36,41 +43,40 @@ final class WorkerThreads implements WorkerLoop.StepListener {
   WorkerThreads(ReplicaConfig config, LoadedReplica replica, FailureLatch failure) {
     registry = replica.registry();
     selector = new WorkerSelector(config);
-    networkWorker = replica.workers().get(WorkerLayout.NETWORK_WORKER);
     status = registry.createNodeStatus();
     for (int index = 0; index < replica.workers().size(); index++) {
-      loops.add(
-          new WorkerLoop(
-              index == registry.getLayout().getReadWorker() ? "reader" : "partition-" + index,
-              replica.workers().get(index),
-              replica.environment().getWorkerInbox(index),
-              this,
-              failure));
+      tasks.add(new WorkerTask(replica.workers().get(index), replica.environment().getWorkerInbox(index), this));
     }
-    decidingProbe =
-        new LoadProbe(
-            loops.subList(0, registry.getLayout().getReadWorker()).stream()
-                .map(loop -> loop.getThread().getEventLoop())
-                .toList());
+    networkTask = tasks.get(WorkerLayout.NETWORK_WORKER);
+    int readWorker = registry.getLayout().getReadWorker();
+    decidingScheduler =
+        new StepScheduler(
+            tasks.subList(0, readWorker),
+            IntStream.range(0, readWorker).mapToObj(index -> "partition-" + index).toList(),
+            this::getMaxWaitNanos,
+            failure);
+    readScheduler = new StepScheduler(List.of(tasks.get(readWorker)), List.of("reader"), () -> 0, failure);
+    threads.addAll(decidingScheduler.listThreads());
+    threads.addAll(readScheduler.listThreads());
   }
 
   List<StallDetector> createStallDetectors() {
-    return loops.stream().map(loop -> loop.getThread().createStallDetector()).toList();
+    return threads.stream().map(CoreThread::createStallDetector).toList();
   }
 
   void startThreads() {
-    loops.forEach(loop -> loop.getThread().startThread());
+    threads.forEach(CoreThread::startThread);
   }
 
   void stopThreads() throws InterruptedException {
-    for (WorkerLoop loop : loops.reversed()) {
-      loop.getThread().stopThread();
+    for (CoreThread thread : threads.reversed()) {
+      thread.stopThread();
     }
   }
 
   /** Returns the thread of the connections between shards. */
   CoreThread getNetworkThread() {
-    return loops.get(WorkerLayout.NETWORK_WORKER).getThread();
+    return threads.getFirst();
   }
 
   /** Sets what runs after a batch of verdicts. */
@@ -79,7 +85,7 @@ final class WorkerThreads implements WorkerLoop.StepListener {
   }
 
   BulkInbox getSnapshotInbox() {
-    return snapshotInbox;
+    return networkTask.getSnapshotInbox();
   }
 
   long getServiceMicros() {
@@ -118,7 +124,7 @@ final class WorkerThreads implements WorkerLoop.StepListener {
     return new NodeLoad(
         registry.getQueueDelayMicros(),
         registry.getGroupDelayMicros(),
-        Math.max(apiLoad.utilization(), decidingProbe.measureLoad().utilization()),
+        Math.max(apiLoad.utilization(), decidingScheduler.measureUtilization()),
         registry.getLinkBacklogMicros());
   }
 
@@ -127,19 +133,18 @@ final class WorkerThreads implements WorkerLoop.StepListener {
    * it.
    */
   boolean offerRequest(WorkerMessage.ClientRequest request) {
-    return loops.get(selector.selectWorker(request)).offerRequest(request);
+    return tasks.get(selector.selectWorker(request)).offerRequest(request);
   }
 
-  /** Wakes each thread that has queued work. */
+  /** Wakes threads for the queued work. */
   void wakeIfNeeded() {
-    loops.forEach(WorkerLoop::wakeIfNeeded);
+    decidingScheduler.wakeIfNeeded();
+    readScheduler.wakeIfNeeded();
   }
 
-  /** Handles a message on the network thread. */
+  /** Queues a message on the network thread, which looks for work before it sleeps. */
   void handleMessage(int sourceNode, MessageCategory category, ByteBuffer payload) {
-    byte[] batch = new byte[payload.remaining()];
-    payload.get(batch);
-    getNetworkThread().runGuarded(() -> networkWorker.receiveBatch(sourceNode, batch));
+    networkTask.getShardInbox().offerMessage(sourceNode, payload);
   }
 
   @Override
@@ -148,19 +153,15 @@ final class WorkerThreads implements WorkerLoop.StepListener {
   }
 
   @Override
-  public void onStepEnd(WorkerLoop loop) {
-    if (loop.getThread().equals(getNetworkThread())) {
-      snapshotInbox.deliverMessages(
-          SNAPSHOT_BYTES_PER_STEP,
-          message -> networkWorker.receiveBatch(message.sourceNode(), message.payload().array()));
-      if (statusTimer.pollExpiry(registry.getMonotonicMicros())) {
-        status = registry.createNodeStatus();
-      }
+  public void onStepEnd(WorkerTask task) {
+    if (task.equals(networkTask) && statusTimer.pollExpiry(registry.getMonotonicMicros())) {
+      status = registry.createNodeStatus();
     }
-    for (WorkerLoop other : loops) {
-      if (!other.equals(loop)) {
-        other.wakeIfNeeded();
-      }
-    }
+    (task.equals(tasks.getLast()) ? decidingScheduler : readScheduler).wakeIfNeeded();
+  }
+
+  /** A node whose verdicts have slack passes on commits less often, and may queue for longer too. */
+  private long getMaxWaitNanos() {
+    return TimeUnit.MICROSECONDS.toNanos(registry.getReport().replication().pollIntervals().commitMicros()) * 2 / 3;
   }
 }

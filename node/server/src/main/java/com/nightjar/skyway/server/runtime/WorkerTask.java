@@ -6,49 +6,35 @@ import com.nightjar.skyway.replica.worker.WorkerInbox;
 import java.util.concurrent.TimeUnit;
 import org.jctools.queues.MpscArrayQueue;
 
-/**
- * The thread of one {@link Worker}. A message on one of its sockets wakes it at once. Queued
- * messages wake it at the end of the sender's step.
- */
-final class WorkerLoop {
+/** One {@link Worker} and its queues. The sender of a message wakes a thread after its own step. */
+final class WorkerTask implements StepScheduler.Task {
   static final int MAX_QUEUED_REQUEST_COUNT = 16_384;
 
-  private static final long MAX_WAIT_NANOS =
-      TimeUnit.MICROSECONDS.toNanos(Worker.MAX_FLUSH_INTERVAL_MICROS);
-
   private static final int MAX_REQUESTS_PER_STEP = 2_048;
+  private static final int BATCH_BYTES_PER_STEP = 1 << 20;
 
   /** A step takes requests for at most this long. */
   private static final long MAX_INPUT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private final Worker worker;
   private final WorkerInbox inbox;
-  private final MpscArrayQueue<WorkerMessage> requests =
-      new MpscArrayQueue<>(MAX_QUEUED_REQUEST_COUNT);
+  private final MpscArrayQueue<WorkerMessage> requests = new MpscArrayQueue<>(MAX_QUEUED_REQUEST_COUNT);
+  private final BulkInbox shardInbox = new BulkInbox();
+  private final BulkInbox snapshotInbox = new BulkInbox();
   private final StepListener listener;
-  private final CoreThread thread;
+  private volatile boolean hasDeferredWork;
 
-  /** What follows the phases of a step, on the worker's thread. */
+  /** What follows the phases of a step, within that step. */
   interface StepListener {
     void onVerdictsSent();
 
-    void onStepEnd(WorkerLoop loop);
+    void onStepEnd(WorkerTask task);
   }
 
-  WorkerLoop(
-      String threadName,
-      Worker worker,
-      WorkerInbox inbox,
-      StepListener listener,
-      FailureLatch failure) {
+  WorkerTask(Worker worker, WorkerInbox inbox, StepListener listener) {
     this.worker = worker;
     this.inbox = inbox;
     this.listener = listener;
-    this.thread = new CoreThread(threadName, failure, this::runStep);
-  }
-
-  CoreThread getThread() {
-    return thread;
   }
 
   /** Queues a client's request, or returns false if the queue is full. Any thread may call it. */
@@ -56,35 +42,39 @@ final class WorkerLoop {
     return requests.offer(request);
   }
 
-  /** Wakes the thread if work is queued. A call just before it sleeps is lost, so calls repeat. */
-  void wakeIfNeeded() {
-    if (hasQueuedWork()) {
-      thread.getEventLoop().wakeup();
-    }
+  /** Returns the queue of other nodes' live batches for {@link Worker#receiveBatch}. */
+  BulkInbox getShardInbox() {
+    return shardInbox;
   }
 
-  private boolean hasQueuedWork() {
-    return inbox.hasDeliverableMessage() || !requests.isEmpty();
+  /** Returns the queue of their snapshot batches. */
+  BulkInbox getSnapshotInbox() {
+    return snapshotInbox;
   }
 
-  private void runStep() {
-    if (hasQueuedWork() || worker.hasDeferredWork()) {
-      thread.getEventLoop().runNow();
-    } else {
-      thread.getEventLoop().run(MAX_WAIT_NANOS);
-    }
-    thread.runGuarded(this::processInputs);
-    thread.getEventLoop().runNonBlockingTasks(0);
+  @Override
+  public boolean hasWork() {
+    return hasDeferredWork || inbox.hasDeliverableMessage() || !requests.isEmpty() || !shardInbox.isEmpty() || !snapshotInbox.isEmpty();
   }
 
-  private void processInputs() {
+  @Override
+  public boolean runStep() {
+    shardInbox.deliverMessages(BATCH_BYTES_PER_STEP, this::receiveBatch);
     inbox.deliverMessages(worker::handleMessage);
     processRequests();
-    if (worker.decidePlans()) {
+    boolean hasAnswered = worker.decidePlans();
+    if (hasAnswered) {
       listener.onVerdictsSent();
     }
     worker.flushOutput();
+    snapshotInbox.deliverMessages(BATCH_BYTES_PER_STEP, this::receiveBatch);
+    hasDeferredWork = worker.hasDeferredWork();
     listener.onStepEnd(this);
+    return hasAnswered;
+  }
+
+  private void receiveBatch(BulkInbox.Message message) {
+    worker.receiveBatch(message.sourceNode(), message.payload().array());
   }
 
   private void processRequests() {

@@ -49,7 +49,7 @@ final class FramePacer {
         Math.clamp(
             (slowestMicros - ownMicros - member.flushIntervalMicros) / 3,
             0,
-            member.flushIntervalMicros);
+            2 * member.flushIntervalMicros);
   }
 
   /** Returns the time between two frames to {@code peer} while entries for it wait. */

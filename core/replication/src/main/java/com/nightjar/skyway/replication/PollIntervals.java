@@ -14,12 +14,12 @@ public record PollIntervals(long frameMicros, long commitMicros) {
   /** The intervals of a member that has not started. */
   static final PollIntervals UNKNOWN = createUniform(2_000);
 
-  private static final int MIN_POLL_COUNT = 2;
+  private static final int UNIFORM_POLL_COUNT = 2;
   private static final int MAX_LEADER_POLL_COUNT = 5;
   private static final int MAX_VOTER_POLL_COUNT = 3;
 
   /** A verdict waits for several polls, so each may take only this part of its slack. */
-  private static final int SLACK_DIVISOR = 12;
+  private static final int SLACK_DIVISOR = 8;
 
   /** From a slack of this many flush intervals on, commits wait for the flush. */
   private static final int BATCHING_SLACK_FACTOR = 3;
@@ -28,7 +28,7 @@ public record PollIntervals(long frameMicros, long commitMicros) {
   record PeerDelays(long quorumRoundTripMicros, long roundTripMicros) {}
 
   static PollIntervals createUniform(long flushIntervalMicros) {
-    long intervalMicros = Math.ceilDiv(flushIntervalMicros, MIN_POLL_COUNT);
+    long intervalMicros = Math.ceilDiv(flushIntervalMicros, UNIFORM_POLL_COUNT);
     return new PollIntervals(intervalMicros, intervalMicros);
   }
 
@@ -63,6 +63,6 @@ public record PollIntervals(long frameMicros, long commitMicros) {
   private static long countPolls(long flushIntervalMicros, int maxCount, long slackMicros) {
     double intervalMicros =
         (double) flushIntervalMicros / maxCount + (double) slackMicros / SLACK_DIVISOR;
-    return Math.max(MIN_POLL_COUNT, Math.round(flushIntervalMicros / intervalMicros));
+    return Math.max(1, Math.round(flushIntervalMicros / intervalMicros));
   }
 }

@@ -18,7 +18,7 @@ final class PollIntervalsTest {
     assertThat(computeIntervals(66_000, new PeerDelays(85_000, 85_000)))
         .isEqualTo(new PollIntervals(1_000, 3_000));
     assertThat(computeIntervals(66_000, new PeerDelays(85_000, 60_000)))
-        .isEqualTo(new PollIntervals(1_500, 3_000));
+        .isEqualTo(new PollIntervals(3_000, 3_000));
   }
 
   @Test

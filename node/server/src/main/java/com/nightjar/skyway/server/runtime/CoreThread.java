@@ -1,12 +1,12 @@
 package com.nightjar.skyway.server.runtime;
 
-import java.util.concurrent.RejectedExecutionException;
-import java.lang.management.ThreadMXBean;
-import java.lang.management.ManagementFactory;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.FastThreadLocalThread;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 

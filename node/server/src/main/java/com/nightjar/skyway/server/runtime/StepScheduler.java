@@ -3,9 +3,9 @@ package com.nightjar.skyway.server.runtime;
 import com.nightjar.skyway.replica.worker.Worker;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
 /**
@@ -15,12 +15,15 @@ import java.util.function.LongSupplier;
  */
 final class StepScheduler {
   /** Timers expire at multiples of this, so that those of idle tasks share a wake-up. */
-  private static final long TIMER_GRID_NANOS = TimeUnit.MICROSECONDS.toNanos(Worker.MAX_FLUSH_INTERVAL_MICROS);
+  private static final long TIMER_GRID_NANOS =
+      TimeUnit.MICROSECONDS.toNanos(Worker.MAX_FLUSH_INTERVAL_MICROS);
 
   /** A task runs at the first multiple that follows its last step by this much. */
   private static final long TIMER_INTERVAL_NANOS = TIMER_GRID_NANOS * 4 / 5;
 
-  /** Only the first thread waits for timers. The others wake this often for their stall detectors. */
+  /**
+   * Only the first thread waits for timers. The others wake this often for their stall detectors.
+   */
   private static final long MAX_SLEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private static final long NOT_WAITING = Long.MIN_VALUE;
@@ -163,7 +166,9 @@ final class StepScheduler {
     sampleCpuNanos = cpuNanos;
     // CPU time beyond the finished steps is that of a step which is still running.
     double busiestNanos =
-        Math.max((double) usedNanos * maxBusyNanos / totalBusyNanos, (double) (usedNanos - totalBusyNanos));
+        Math.max(
+            (double) usedNanos * maxBusyNanos / totalBusyNanos,
+            (double) (usedNanos - totalBusyNanos));
     return Math.clamp(busiestNanos / intervalNanos, 0, 1);
   }
 

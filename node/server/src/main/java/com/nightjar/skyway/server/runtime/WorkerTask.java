@@ -18,7 +18,8 @@ final class WorkerTask implements StepScheduler.Task {
 
   private final Worker worker;
   private final WorkerInbox inbox;
-  private final MpscArrayQueue<WorkerMessage> requests = new MpscArrayQueue<>(MAX_QUEUED_REQUEST_COUNT);
+  private final MpscArrayQueue<WorkerMessage> requests =
+      new MpscArrayQueue<>(MAX_QUEUED_REQUEST_COUNT);
   private final BulkInbox shardInbox = new BulkInbox();
   private final BulkInbox snapshotInbox = new BulkInbox();
   private final StepListener listener;
@@ -54,7 +55,11 @@ final class WorkerTask implements StepScheduler.Task {
 
   @Override
   public boolean hasWork() {
-    return hasDeferredWork || inbox.hasDeliverableMessage() || !requests.isEmpty() || !shardInbox.isEmpty() || !snapshotInbox.isEmpty();
+    return hasDeferredWork
+        || inbox.hasDeliverableMessage()
+        || !requests.isEmpty()
+        || !shardInbox.isEmpty()
+        || !snapshotInbox.isEmpty();
   }
 
   @Override

@@ -1,7 +1,5 @@
 package com.nightjar.skyway.server.runtime;
 
-import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 import com.nightjar.skyway.replica.GenerationStatus;
 import com.nightjar.skyway.replica.IntervalTimer;
 import com.nightjar.skyway.replica.MessageCategory;
@@ -13,16 +11,15 @@ import com.nightjar.skyway.replica.coordinator.WorkerSelector;
 import com.nightjar.skyway.replica.message.WorkerMessage;
 import com.nightjar.skyway.replica.status.PartitionProgress;
 import com.nightjar.skyway.replica.status.StatusRegistry;
-import com.nightjar.skyway.replica.worker.Worker;
-import com.nightjar.skyway.server.admission.LoadProbe;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /** The threads of a node's workers, and the inputs that reach them from outside the replica. */
 final class WorkerThreads implements WorkerTask.StepListener {
   private static final long STATUS_INTERVAL_MICROS = 50_000;
-
 
   private final StatusRegistry registry;
   private final WorkerSelector selector;
@@ -45,7 +42,9 @@ final class WorkerThreads implements WorkerTask.StepListener {
     selector = new WorkerSelector(config);
     status = registry.createNodeStatus();
     for (int index = 0; index < replica.workers().size(); index++) {
-      tasks.add(new WorkerTask(replica.workers().get(index), replica.environment().getWorkerInbox(index), this));
+      tasks.add(
+          new WorkerTask(
+              replica.workers().get(index), replica.environment().getWorkerInbox(index), this));
     }
     networkTask = tasks.get(WorkerLayout.NETWORK_WORKER);
     int readWorker = registry.getLayout().getReadWorker();
@@ -55,7 +54,8 @@ final class WorkerThreads implements WorkerTask.StepListener {
             IntStream.range(0, readWorker).mapToObj(index -> "partition-" + index).toList(),
             this::getMaxWaitNanos,
             failure);
-    readScheduler = new StepScheduler(List.of(tasks.get(readWorker)), List.of("reader"), () -> 0, failure);
+    readScheduler =
+        new StepScheduler(List.of(tasks.get(readWorker)), List.of("reader"), () -> 0, failure);
     threads.addAll(decidingScheduler.listThreads());
     threads.addAll(readScheduler.listThreads());
   }
@@ -160,8 +160,13 @@ final class WorkerThreads implements WorkerTask.StepListener {
     (task.equals(tasks.getLast()) ? decidingScheduler : readScheduler).wakeIfNeeded();
   }
 
-  /** A node whose verdicts have slack passes on commits less often, and may queue for longer too. */
+  /**
+   * A node whose verdicts have slack passes on commits less often, and may queue for longer too.
+   */
   private long getMaxWaitNanos() {
-    return TimeUnit.MICROSECONDS.toNanos(registry.getReport().replication().pollIntervals().commitMicros()) * 2 / 3;
+    return TimeUnit.MICROSECONDS.toNanos(
+            registry.getReport().replication().pollIntervals().commitMicros())
+        * 2
+        / 3;
   }
 }

@@ -42,7 +42,8 @@ final class StepSchedulerTest {
   private final FailureLatch failure = new FailureLatch();
   private final List<QueueTask> tasks = List.of(new QueueTask(), new QueueTask(), new QueueTask());
   private volatile long maxWaitNanos = Long.MAX_VALUE;
-  private final StepScheduler scheduler = new StepScheduler(tasks, List.of("first", "second", "third"), () -> maxWaitNanos, failure);
+  private final StepScheduler scheduler =
+      new StepScheduler(tasks, List.of("first", "second", "third"), () -> maxWaitNanos, failure);
 
   @BeforeEach
   void startThreads() {
@@ -62,7 +63,8 @@ final class StepSchedulerTest {
     int firstThreadCount = 0;
     for (int index = 0; index < 100; index++) {
       Thread.sleep(10);
-      firstThreadCount += submitAction(index % tasks.size(), () -> {}).join().equals("first") ? 1 : 0;
+      firstThreadCount +=
+          submitAction(index % tasks.size(), () -> {}).join().equals("first") ? 1 : 0;
     }
 
     // The other threads take work that they find after their timeouts.
@@ -74,7 +76,13 @@ final class StepSchedulerTest {
     maxWaitNanos = 1_000_000;
     CompletableFuture<Boolean> start = new CompletableFuture<>();
     CompletableFuture<Boolean> end = new CompletableFuture<>();
-    CompletableFuture<String> longStep = submitAction(0, () -> { start.complete(true); end.join(); });
+    CompletableFuture<String> longStep =
+        submitAction(
+            0,
+            () -> {
+              start.complete(true);
+              end.join();
+            });
     start.join();
 
     // Without wake-ups, the threads' timeouts alone would exceed that of the test.
@@ -97,7 +105,8 @@ final class StepSchedulerTest {
 
     IntStream.range(0, 30_000)
         .parallel()
-        .mapToObj(index -> submitAction(index % counts.length, () -> counts[index % counts.length]++))
+        .mapToObj(
+            index -> submitAction(index % counts.length, () -> counts[index % counts.length]++))
         .toList()
         .forEach(CompletableFuture::join);
 
@@ -114,7 +123,12 @@ final class StepSchedulerTest {
   /** Yields the name of the thread that ran {@code action}. */
   private CompletableFuture<String> submitAction(int taskIndex, Runnable action) {
     CompletableFuture<String> threadName =
-        CompletableFuture.supplyAsync(() -> { action.run(); return Thread.currentThread().getName(); }, tasks.get(taskIndex).actions::add);
+        CompletableFuture.supplyAsync(
+            () -> {
+              action.run();
+              return Thread.currentThread().getName();
+            },
+            tasks.get(taskIndex).actions::add);
     scheduler.wakeIfNeeded();
     return threadName;
   }

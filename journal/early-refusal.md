@@ -52,10 +52,11 @@ No urgent request was refused. Their p99 was 207 to 261 ms, which misses the tar
 ## Real nodes
 
 Secure nodes on two pinned cores each, before the cheaper node, with an outside generator that retries at once in the next region. These are single runs on a busy machine, without stolen time.
-Three regions got 64,000 operations/s for 8 s, about 1.7 times their capacity. Latency is from the actual send; in all these runs the median request also waited 1 to 1.4 s in the generator.
+Three regions got 64,000 operations/s for 8 s, about 1.7 times their capacity. Latency is from the actual send; in all these runs the median request also waited 1 to 2 s in the generator.
 
 | design | decided/s | accepted, p50/p99 | first refusal, p50/p99 | normal after |
 |---|---|---|---|---|
+| before (fd3020e6, which also lacks some other changes); answers checked | 21,400 | 1,070/3,917 | 8,128/8,563 | not in the 15 s until the load ended |
 | **chosen**; answers checked | 36,500 | 418/1,019 | 296/698 | 10 s |
 | the sockets' backlog counts as delay (dd4be3be) | 16,500 | 244/512 | 180/421 | 28 s |
 | and is reported to the peers (13dc5817) | 15,000 | 178/521 | 229/8,195 | 25 s |

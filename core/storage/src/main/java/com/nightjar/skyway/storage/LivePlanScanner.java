@@ -1,6 +1,5 @@
 package com.nightjar.skyway.storage;
 
-import java.util.concurrent.Future;
 import com.nightjar.skyway.model.ArchivedRange;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.PlanCodec;
@@ -22,13 +21,10 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Delivers the live plans of a checkpoint to each visitor in order. A task decodes a few blocks and
- * runs all visitors on them, so that the plans stay in one core's cache.
- */
+/** Delivers the live plans of a checkpoint in order, while other threads read and decode ahead. */
 final class LivePlanScanner<T> {
-  private static final int BYTES_PER_TASK = 96 << 10;
-  private static final int THREAD_COUNT = 4;
+  private static final int BYTES_PER_TASK = 256 << 10;
+  private static final int THREAD_COUNT = 3;
   private static final int MAX_PENDING_TASK_COUNT = 2 * THREAD_COUNT;
 
   private final BlockReader blocks;
@@ -53,13 +49,16 @@ final class LivePlanScanner<T> {
   void scanPlans(List<Consumer<T>> visitors) {
     long blockCount = blocks.getBlockCount();
     long blockIndex = blocks.findFirstLiveIndex(minEndSeconds);
-    Deque<Future<?>> tasks = new ArrayDeque<>();
-    List<CompletableFuture<Boolean>> lastVisits =
-        Collections.nCopies(visitors.size(), CompletableFuture.completedFuture(true));
-    try (ExecutorService threads =
-        Executors.newFixedThreadPool(THREAD_COUNT, Thread.ofPlatform().name("store-load-", 0).daemon().factory())) {
-      while (blockIndex < blockCount || !tasks.isEmpty()) {
-        if (blockIndex < blockCount && tasks.size() < MAX_PENDING_TASK_COUNT) {
+    Deque<CompletableFuture<List<T>>> readTasks = new ArrayDeque<>();
+    Deque<CompletableFuture<Void>> visitTasks = new ArrayDeque<>();
+    // By visitor, its last task, which its next one follows.
+    List<CompletableFuture<Void>> lastTasks =
+        new ArrayList<>(
+            Collections.nCopies(visitors.size(), CompletableFuture.completedFuture(null)));
+    try (ExecutorService readers = createThreads(THREAD_COUNT, "store-scan-");
+        ExecutorService loaders = createThreads(visitors.size(), "store-load-")) {
+      while (blockIndex < blockCount || !readTasks.isEmpty() || !visitTasks.isEmpty()) {
+        if (blockIndex < blockCount && readTasks.size() < MAX_PENDING_TASK_COUNT) {
           List<BlockDescriptor> descriptors = new ArrayList<>();
           for (long byteCount = 0; blockIndex < blockCount && byteCount < BYTES_PER_TASK; ) {
             BlockDescriptor descriptor = blocks.readDescriptor(blockIndex++);
@@ -68,12 +67,18 @@ final class LivePlanScanner<T> {
               byteCount += descriptor.byteCount();
             }
           }
-          List<CompletableFuture<Boolean>> earlierVisits = lastVisits;
-          List<CompletableFuture<Boolean>> visits = visitors.stream().map(_ -> new CompletableFuture<Boolean>()).toList();
-          tasks.add(threads.submit(() -> runTask(descriptors, visitors, earlierVisits, visits)));
-          lastVisits = visits;
+          readTasks.add(CompletableFuture.supplyAsync(() -> readLivePlans(descriptors), readers));
+        } else if (!readTasks.isEmpty() && visitTasks.size() < MAX_PENDING_TASK_COUNT) {
+          List<T> plans = BackgroundWorker.awaitResult(readTasks.remove());
+          for (int index = 1; index < visitors.size(); index++) {
+            Consumer<T> visitor = visitors.get(index);
+            lastTasks.set(
+                index, lastTasks.get(index).thenRunAsync(() -> plans.forEach(visitor), loaders));
+            visitTasks.add(lastTasks.get(index));
+          }
+          plans.forEach(visitors.getFirst());
         } else {
-          BackgroundWorker.awaitResult(tasks.remove());
+          BackgroundWorker.awaitResult(visitTasks.remove());
         }
       }
     } catch (IOException exception) {
@@ -81,19 +86,9 @@ final class LivePlanScanner<T> {
     }
   }
 
-  /** Runs each visitor after its element of {@code earlierVisits}, and completes that of {@code visits}. */
-  private void runTask(List<BlockDescriptor> descriptors, List<Consumer<T>> visitors, List<CompletableFuture<Boolean>> earlierVisits, List<CompletableFuture<Boolean>> visits) {
-    try {
-      List<T> plans = readLivePlans(descriptors);
-      for (int index = 0; index < visitors.size(); index++) {
-        earlierVisits.get(index).join();
-        plans.forEach(visitors.get(index));
-        visits.get(index).complete(true);
-      }
-    } finally {
-      // After a failure, this ends the later tasks.
-      visits.forEach(visit -> visit.cancel(false));
-    }
+  private static ExecutorService createThreads(int count, String namePrefix) {
+    return Executors.newFixedThreadPool(
+        count, Thread.ofPlatform().name(namePrefix, 0).daemon().factory());
   }
 
   private List<T> readLivePlans(List<BlockDescriptor> descriptors) {

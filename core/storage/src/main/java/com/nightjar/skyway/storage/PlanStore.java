@@ -76,7 +76,8 @@ public interface PlanStore extends PlanHistory, PrunableStore {
    * minEndSeconds}, each with its replacement. The time taken follows their number.
    *
    * @param createMapper called on any thread, for a function that converts plans on that thread
-   * @param visitors each receives every plan, on one thread at a time
+   * @param visitors each receives every plan: the first on this thread, and each other on one
+   *     thread at a time
    */
   <T> void scanLivePlans(
       long minEndSeconds,

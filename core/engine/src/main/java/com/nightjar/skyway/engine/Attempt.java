@@ -1,5 +1,6 @@
 package com.nightjar.skyway.engine;
 
+import org.jspecify.annotations.Nullable;
 import com.nightjar.skyway.model.EncodedPlan;
 
 /** The engine's handle for one log entry of a plan. A plan may have several attempts. */
@@ -16,4 +17,12 @@ public interface Attempt {
 
   /** Returns whether the attempt has been deferred, also if it has an outcome by now. */
   boolean isDeferred();
+
+  /** Returns whether other partitions vote too. */
+  boolean isShared();
+
+  /** Returns the caller's own state of the attempt, which the engine never reads. */
+  @Nullable Object getAttachment();
+
+  void setAttachment(Object attachment);
 }

@@ -111,6 +111,7 @@ final class TrackedAttempt implements Attempt, Comparable<TrackedAttempt> {
   private long frontier;
   private @Nullable Verdict vote;
   private @Nullable DecidedPlan decidedPlan;
+  private @Nullable Object attachment;
 
   TrackedAttempt(
       long position,
@@ -152,6 +153,21 @@ final class TrackedAttempt implements Attempt, Comparable<TrackedAttempt> {
   @Override
   public boolean isDeferred() {
     return isDeferred;
+  }
+
+  @Override
+  public boolean isShared() {
+    return isShared;
+  }
+
+  @Override
+  public @Nullable Object getAttachment() {
+    return attachment;
+  }
+
+  @Override
+  public void setAttachment(Object newAttachment) {
+    attachment = newAttachment;
   }
 
   @Override

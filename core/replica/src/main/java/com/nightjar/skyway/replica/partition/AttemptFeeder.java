@@ -24,14 +24,14 @@ final class AttemptFeeder {
   private final PendingSubmissions submissions;
   private final GenerationGate gate;
 
-  private record OpenEntry(Attempt attempt, boolean isShared) {}
+  
 
   /** The entries that are neither committed nor discarded. */
-  private final Long2ObjectHashMap<OpenEntry> entriesById = new Long2ObjectHashMap<>();
+  private final Long2ObjectHashMap<Attempt> entriesById = new Long2ObjectHashMap<>();
 
   /** The committed entries that may be above the generation's end, and would then be void. */
-  private final PriorityQueue<OpenEntry> withheldCommits =
-      new PriorityQueue<>(Comparator.comparingLong(entry -> entry.attempt().getPosition()));
+  private final PriorityQueue<Attempt> withheldCommits =
+      new PriorityQueue<>(Comparator.comparingLong(Attempt::getPosition));
 
   AttemptFeeder(
       ShardMap shardMap,
@@ -69,11 +69,11 @@ final class AttemptFeeder {
   }
 
   void commitEntry(long entryId) {
-    OpenEntry entry = entriesById.remove(entryId);
-    if (entry != null && mayCommit(entry)) {
-      commitAttempt(entry);
-    } else if (entry != null) {
-      withheldCommits.add(entry);
+    Attempt attempt = entriesById.remove(entryId);
+    if (attempt != null && mayCommit(attempt)) {
+      commitAttempt(attempt);
+    } else if (attempt != null) {
+      withheldCommits.add(attempt);
     }
   }
 
@@ -86,40 +86,38 @@ final class AttemptFeeder {
     return withheldCommits.size() < withheldCount;
   }
 
-  private boolean mayCommit(OpenEntry entry) {
-    return entry.attempt().getPosition() <= gate.getMaxCommitPosition();
+  private boolean mayCommit(Attempt attempt) {
+    return attempt.getPosition() <= gate.getMaxCommitPosition();
   }
 
   /** Adds and commits an attempt from this node's store or a peer's, unless the engine has it. */
   Attempt addDeferredAttempt(DeferredAttempt deferred) {
     Attempt attempt = engine.findUnappliedAttempt(deferred.position(), deferred.id());
-    OpenEntry entry =
-        attempt == null
-            ? addAttempt(
-                deferred.position(), EntryPayload.readFrom(new BinaryReader(deferred.payload())))
-            : new OpenEntry(attempt, tally.findAttempt(attempt) != null);
-    commitAttempt(entry);
-    return entry.attempt();
+    if (attempt == null) {
+      attempt = addAttempt(deferred.position(), EntryPayload.readFrom(new BinaryReader(deferred.payload())));
+    }
+    commitAttempt(attempt);
+    return attempt;
   }
 
-  private void commitAttempt(OpenEntry entry) {
-    engine.commitAttempt(entry.attempt());
-    if (entry.isShared()) {
-      tally.handleCommit(entry.attempt());
+  private void commitAttempt(Attempt attempt) {
+    engine.commitAttempt(attempt);
+    if (attempt.isShared()) {
+      tally.handleCommit(attempt);
     } else {
-      submissions.handleCommit(entry.attempt());
+      submissions.handleCommit(attempt);
     }
   }
 
   void discardEntry(long entryId) {
-    OpenEntry entry = entriesById.remove(entryId);
+    Attempt attempt = entriesById.remove(entryId);
     // The log also discards the committed entries that a snapshot has deferred.
-    if (entry != null && !entry.attempt().isDeferred()) {
-      engine.voidAttempt(entry.attempt());
+    if (attempt != null && !attempt.isDeferred()) {
+      engine.voidAttempt(attempt);
     }
   }
 
-  private OpenEntry addAttempt(long position, EntryPayload payload) {
+  private Attempt addAttempt(long position, EntryPayload payload) {
     int[] partitions = shardMap.listPartitions(payload.zones());
     boolean isShared = partitions.length > 1;
     gate.addAttempt(position, payload.plan());
@@ -128,6 +126,6 @@ final class AttemptFeeder {
     if (isShared) {
       votes.addAttempt(attempt, partitions, payload.partNodes());
     }
-    return new OpenEntry(attempt, isShared);
+    return attempt;
   }
 }

@@ -52,6 +52,9 @@ final class SharedAttempt {
   /** Null if {@link #isFinal} means that the attempt is dropped. */
   @Nullable Verdict finalVerdict;
 
+  /** Whether the tally no longer holds it. */
+  boolean isRemoved;
+
   boolean isChanged;
   long nextRequestMicros;
 

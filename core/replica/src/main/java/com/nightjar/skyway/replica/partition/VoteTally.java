@@ -57,9 +57,7 @@ final class VoteTally {
   }
 
   @Nullable SharedAttempt findAttempt(Attempt attempt) {
-    return attempts.isEmpty() && deferredAttempts.isEmpty()
-        ? null
-        : findAttempt(createKey(attempt));
+    return attempt.getAttachment() instanceof SharedAttempt shared && !shared.isRemoved ? shared : null;
   }
 
   /** Returns the attempts that are not deferred, in position order. */
@@ -76,6 +74,7 @@ final class VoteTally {
   SharedAttempt addEntry(Attempt attempt, int stream, int[] partitions, int[] partNodes) {
     SharedAttempt shared = registerAttempt(createKey(attempt), stream);
     shared.attempt = attempt;
+ attempt.setAttachment(shared);
     shared.partitions = partitions;
     shared.partNodes = partNodes;
     return shared;
@@ -186,14 +185,13 @@ final class VoteTally {
   void removeDeferredAttempt(Attempt attempt) {
     SharedAttempt shared = deferredAttempts.remove(createKey(attempt));
     if (shared != null) {
-      shared.dependencies.clear();
+      markRemoved(shared);
     }
   }
 
   void removeAppliedAttempts(long appendPosition) {
     while (!attempts.isEmpty() && attempts.firstKey().position() <= appendPosition) {
-      // A chain would otherwise stay reachable from its last link.
-      attempts.pollFirstEntry().getValue().dependencies.clear();
+      markRemoved(attempts.pollFirstEntry().getValue());
     }
   }
 
@@ -278,6 +276,12 @@ final class VoteTally {
       shared.isChanged = true;
       changedAttempts.add(shared);
     }
+  }
+
+  private static void markRemoved(SharedAttempt shared) {
+    shared.isRemoved = true;
+    // A chain would otherwise stay reachable from its last link.
+    shared.dependencies.clear();
   }
 
   private static AttemptKey createKey(Attempt attempt) {

@@ -25,6 +25,15 @@ final class AttemptScheduler {
    */
   private static final int MAX_BLOCKED_SHARED_COUNT = 24;
 
+  /**
+   * An attempt further above the indexed position may stay unindexed for long, so its footprint is
+   * estimated on arrival.
+   */
+  private static final long MAX_UNCOUNTED_LEAD = Positions.createPosition(500_000, 0);
+
+  /** An indexed footprint of this many areas, without constraints, has almost no excess bytes. */
+  private static final int MAX_UNCOUNTED_AREA_COUNT = 16;
+
   private final Airspace airspace;
   private final PlanDirectory directory;
   private final ChangeLog changes;
@@ -87,9 +96,12 @@ final class AttemptScheduler {
             handle,
             zones,
             isShared,
-            FootprintSize.estimateExcessBytes(plan, airspace));
+            airspace);
     directory.attempts.setAttempt(handle, attempt);
-    statistics.recordAdded(attempt);
+    statistics.recordAdded();
+    if (position - positions.indexedPosition > MAX_UNCOUNTED_LEAD) {
+      statistics.recordExcessBytes(attempt);
+    }
     if (plan.id().isChange()) {
       attempt.candidateRuleMask = Evaluator.ALL_RULES;
       attempt.path = Evidence.Path.RESIDUE;
@@ -247,6 +259,10 @@ final class AttemptScheduler {
   void startEvaluation(TrackedAttempt attempt) {
     if (!attempt.isDuplicate) {
       attempt.enterPhase(Phase.EVALUATING);
+      if (attempt.getFootprint().areas().size() > MAX_UNCOUNTED_AREA_COUNT
+          || !attempt.getFootprint().constraints().isEmpty()) {
+        statistics.recordExcessBytes(attempt);
+      }
       evaluateAttempt(attempt);
     }
   }

@@ -14,18 +14,25 @@ final class StatisticsRecorder {
   private long undecidedCount;
   private long undecidedBytes;
 
-  void recordAdded(Attempt attempt) {
-    undecidedBytes += attempt.getExcessBytes();
+  void recordAdded() {
     undecidedCount++;
   }
 
-  void recordDropped(Attempt attempt) {
-    undecidedBytes -= attempt.getExcessBytes();
+  /** Counts the excess bytes of an undecided attempt, once. That decodes its plan. */
+  void recordExcessBytes(TrackedAttempt attempt) {
+    if (!attempt.isExcessCounted && attempt.isUndecided()) {
+      attempt.isExcessCounted = true;
+      undecidedBytes += attempt.getExcessBytes();
+    }
+  }
+
+  void recordDropped(TrackedAttempt attempt) {
+    undecidedBytes -= attempt.isExcessCounted ? attempt.getExcessBytes() : 0;
     undecidedCount--;
   }
 
   void recordDecided(TrackedAttempt attempt, DecidedPlan plan) {
-    undecidedBytes -= attempt.getExcessBytes();
+    undecidedBytes -= attempt.isExcessCounted ? attempt.getExcessBytes() : 0;
     undecidedCount--;
     pathCounts[plan.evidence().path().ordinal()]++;
     addSample(dependencyDepths, attempt.dependencyDepth);

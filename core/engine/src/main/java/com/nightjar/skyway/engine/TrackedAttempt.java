@@ -1,5 +1,6 @@
 package com.nightjar.skyway.engine;
 
+import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.engine.index.Area;
 import com.nightjar.skyway.engine.index.PlanTable;
 import com.nightjar.skyway.engine.index.TileFootprint;
@@ -57,7 +58,13 @@ final class TrackedAttempt implements Attempt, Comparable<TrackedAttempt> {
   final List<PlanId> targets;
   final boolean isShared;
   final int[] zones;
-  private final long excessBytes;
+  private final Airspace airspace;
+
+  /** It is negative until {@link #getExcessBytes} has decoded the plan. */
+  private long excessBytes = -1;
+
+  /** Whether the statistics include {@link #getExcessBytes}. */
+  boolean isExcessCounted;
 
   /** A row of one of the targets when the attempt arrived. It saves lookups of the id. */
   int targetHandle = PlanTable.NO_HANDLE;
@@ -119,9 +126,8 @@ final class TrackedAttempt implements Attempt, Comparable<TrackedAttempt> {
       List<PlanId> targets,
       int handle,
       int[] zones,
-      boolean isShared,
-      long excessBytes) {
-    this.excessBytes = excessBytes;
+      boolean isShared, Airspace airspace) {
+ this.airspace = airspace;
     this.position = position;
     this.plan = plan;
     this.handle = handle;
@@ -147,7 +153,10 @@ final class TrackedAttempt implements Attempt, Comparable<TrackedAttempt> {
 
   @Override
   public long getExcessBytes() {
-    return excessBytes;
+    if (excessBytes < 0) {
+ excessBytes = FootprintSize.estimateExcessBytes(plan, airspace);
+}
+ return excessBytes;
   }
 
   @Override

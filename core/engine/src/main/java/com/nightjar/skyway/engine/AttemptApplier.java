@@ -1,5 +1,6 @@
 package com.nightjar.skyway.engine;
 
+import java.util.ArrayList;
 import com.nightjar.skyway.engine.TrackedAttempt.Phase;
 import com.nightjar.skyway.engine.index.PlanTable;
 import com.nightjar.skyway.model.DecidedPlan;
@@ -48,8 +49,13 @@ final class AttemptApplier {
    */
   boolean applyAttempts(long maxPosition, int maxCount) {
     int count = 0;
-    while (count < maxCount && passFirstAttempt(maxPosition)) {
-      count++;
+    for (; count < maxCount; count++) {
+      if (count % PlanDirectory.PREFETCH_BATCH_SIZE == 0) {
+        prefetchDecidedAttempts();
+      }
+      if (!passFirstAttempt(maxPosition)) {
+        break;
+      }
     }
     positions.appendPosition =
         Math.max(
@@ -91,6 +97,17 @@ final class AttemptApplier {
       }
     }
     return false;
+  }
+
+  private void prefetchDecidedAttempts() {
+    List<TrackedAttempt> batch = new ArrayList<>(PlanDirectory.PREFETCH_BATCH_SIZE);
+    for (TrackedAttempt attempt : queues.indexed) {
+      if (attempt.isUndecided() || batch.size() == PlanDirectory.PREFETCH_BATCH_SIZE) {
+        break;
+      }
+      batch.add(attempt);
+    }
+    directory.prefetchAttempts(batch);
   }
 
   /** Removes the lowest indexed attempt if it need not wait, and returns whether it did. */

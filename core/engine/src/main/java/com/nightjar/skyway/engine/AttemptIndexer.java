@@ -92,7 +92,7 @@ final class AttemptIndexer {
   /** Returns the cost of the batch. */
   private int indexBatch(long closedPosition) {
     List<TrackedAttempt> attempts = removeNextAttempts(closedPosition);
-    prefetchAttempts(attempts);
+    scheduler.prefetchAttempts(attempts);
     List<TrackedAttempt> batch = new ArrayList<>(attempts.size());
     List<Area> areas = new ArrayList<>(ATTEMPT_COST * attempts.size());
     int cost = 0;
@@ -136,23 +136,7 @@ final class AttemptIndexer {
     return attempts;
   }
 
-  /**
-   * Loads the plans and rows, which left the cache while the attempts waited for the watermarks.
-   */
-  private void prefetchAttempts(List<TrackedAttempt> attempts) {
-    long sum = 0;
-    for (TrackedAttempt attempt : attempts) {
-      sum +=
-          attempt.zones.length
-              + plans.getOperatorHash(attempt.handle)
-              + attempt.plan.id().hashLow();
-    }
-    for (TrackedAttempt attempt : attempts) {
-      byte[] content = attempt.plan.content();
-      sum += content[content.length / 2] + content[content.length - 1];
-    }
-    prefetchSum = sum;
-  }
+  
 
   private void indexAttempt(TrackedAttempt attempt) {
     if (attempt.isInadmissible) {

@@ -1,5 +1,7 @@
 package com.nightjar.skyway.engine;
 
+import java.util.List;
+import java.util.ArrayList;
 import com.nightjar.skyway.engine.TrackedAttempt.Phase;
 import com.nightjar.skyway.engine.index.PlanTable;
 import com.nightjar.skyway.model.Airspace;
@@ -133,6 +135,10 @@ final class AttemptScheduler {
     return attempt;
   }
 
+  void prefetchAttempts(List<TrackedAttempt> attempts) {
+    directory.prefetchAttempts(attempts);
+  }
+
   void commitAttempt(TrackedAttempt attempt) {
     requireNotLate(attempt);
     attempt.isCommitted = true;
@@ -167,8 +173,8 @@ final class AttemptScheduler {
     int blockedCount = 0;
     for (int wokenCount = 0; ; wokenCount++) {
       while (!readyAttempts.isEmpty()) {
-        finishAttempt(readyAttempts.removeFirst());
-      }
+ finishReadyAttempts();
+ }
       if (wokenGroups.isEmpty() || blockedCount == MAX_BLOCKED_SHARED_COUNT) {
         return false;
       }
@@ -176,6 +182,18 @@ final class AttemptScheduler {
         return true;
       }
       blockedCount += evaluateFirstWaiter(wokenGroups.remove()) ? 1 : 0;
+    }
+  }
+
+  private void finishReadyAttempts() {
+    int count = Math.min(readyAttempts.size(), PlanDirectory.PREFETCH_BATCH_SIZE);
+    List<TrackedAttempt> batch = new ArrayList<>(count);
+    while (batch.size() < count) {
+      batch.add(readyAttempts.removeFirst());
+    }
+    directory.prefetchAttempts(batch);
+    for (int index = 0; index < count; index++) {
+      finishAttempt(batch.get(index));
     }
   }
 

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds a plan's row, attempts, verdict and replacements, in memory or in the history. */
 final class PlanDirectory {
+  static final int PREFETCH_BATCH_SIZE = 64;
+
   final PlanTable plans;
   final PlanHistory history;
   final ReplacementIndex replacements = new ReplacementIndex();
@@ -19,9 +21,27 @@ final class PlanDirectory {
   /** The attempts that are neither applied nor dropped. */
   final AttemptTable attempts = new AttemptTable();
 
+  @SuppressWarnings("UnusedVariable") // The stores keep the compiler from removing the prefetches.
+  private long prefetchSum;
+
   PlanDirectory(PlanTable plans, PlanHistory history) {
     this.plans = plans;
     this.history = history;
+  }
+
+  /**
+   * Loads the plans and rows of attempts that have left the cache while they waited. Each loop is so
+   * short that its cache misses overlap.
+   */
+  void prefetchAttempts(List<TrackedAttempt> batch) {
+    long sum = 0;
+    for (int index = 0; index < batch.size(); index++) {
+      sum += plans.getPosition(batch.get(index).handle) + batch.get(index).plan.clockOffsetMicros();
+    }
+    for (int index = 0; index < batch.size(); index++) {
+      sum += batch.get(index).prefetchPlan();
+    }
+    prefetchSum = sum;
   }
 
   TrackedAttempt getAttempt(int handle) {

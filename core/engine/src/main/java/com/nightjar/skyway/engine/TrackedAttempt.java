@@ -241,6 +241,15 @@ final class TrackedAttempt implements Attempt, Comparable<TrackedAttempt> {
     return phase.isUndecided();
   }
 
+  /** Reads what a decision and its append to the history read first, and returns any value. */
+  long prefetchPlan() {
+    byte[] content = plan.content();
+    return plan.id().hashLow()
+        + content[content.length / 2]
+        + content[content.length - 1]
+        + (decidedPlan == null ? 0 : decidedPlan.evidence().frontier());
+  }
+
   /** Returns whether the attempt can no longer turn out to be void. */
   boolean isSaved() {
     return isShared ? isConfirmed : isCommitted;

@@ -21,6 +21,9 @@ public interface Attempt {
   /** Returns whether other partitions vote too. */
   boolean isShared();
 
+  /** Returns whether the attempt is neither decided nor dropped. */
+  boolean isUndecided();
+
   /** Returns the caller's own state of the attempt, which the engine never reads. */
   @Nullable Object getAttachment();
 

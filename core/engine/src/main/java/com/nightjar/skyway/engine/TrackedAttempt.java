@@ -237,8 +237,9 @@ final class TrackedAttempt implements Attempt, Comparable<TrackedAttempt> {
     return Objects.requireNonNull(footprint);
   }
 
-  boolean isUndecided() {
-    return phase.isUndecided();
+  @Override
+  public boolean isUndecided() {
+ return phase.isUndecided();
   }
 
   /** Reads what a decision and its append to the history read first, and returns any value. */

@@ -1,5 +1,7 @@
 package com.nightjar.skyway.replica.partition;
 
+import com.nightjar.skyway.model.Positions;
+import java.util.ArrayDeque;
 import com.nightjar.skyway.engine.Attempt;
 import com.nightjar.skyway.engine.Engine;
 import com.nightjar.skyway.model.BinaryReader;
@@ -16,6 +18,7 @@ import org.agrona.collections.Long2ObjectHashMap;
 
 /** Turns the entries of the streams into attempts of the engine. */
 final class AttemptFeeder {
+  private final int nodeIndex;
   private final ShardMap shardMap;
   private final Engine engine;
   private final UnappliedBacklog backlog;
@@ -33,15 +36,18 @@ final class AttemptFeeder {
   private final PriorityQueue<Attempt> withheldCommits =
       new PriorityQueue<>(Comparator.comparingLong(Attempt::getPosition));
 
-  AttemptFeeder(
-      ShardMap shardMap,
+  /** The committed attempts that this node stamped, from the first that has no verdict. */
+  private final ArrayDeque<Attempt> awaitedAttempts = new ArrayDeque<>();
+
+  AttemptFeeder(int nodeIndex, ShardMap shardMap,
       Engine engine,
       UnappliedBacklog backlog,
       VoteTally tally,
       VoteTransport votes,
       PendingSubmissions submissions,
       GenerationGate gate) {
-    this.shardMap = shardMap;
+    this.nodeIndex = nodeIndex;
+ this.shardMap = shardMap;
     this.engine = engine;
     this.backlog = backlog;
     this.tally = tally;
@@ -86,6 +92,14 @@ final class AttemptFeeder {
     return withheldCommits.size() < withheldCount;
   }
 
+  /** Returns whether a client of this node may wait for the verdict of a committed attempt. */
+  boolean hasAwaitedAttempt() {
+    while (awaitedAttempts.peek() instanceof Attempt first && (!first.isUndecided() || first.isDeferred())) {
+      awaitedAttempts.remove();
+    }
+    return !awaitedAttempts.isEmpty();
+  }
+
   private boolean mayCommit(Attempt attempt) {
     return attempt.getPosition() <= gate.getMaxCommitPosition();
   }
@@ -102,6 +116,9 @@ final class AttemptFeeder {
 
   private void commitAttempt(Attempt attempt) {
     engine.commitAttempt(attempt);
+ if (Positions.getNodeIndex(attempt.getPosition()) == nodeIndex) {
+ awaitedAttempts.add(attempt);
+ }
     if (attempt.isShared()) {
       tally.handleCommit(attempt);
     } else {

@@ -20,13 +20,17 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Passes each partition its own entries and all watermarks. Waking a partition costs more than
- * several plans do, so only events that may decide an entry of this node's stream are posted
- * between flushes.
+ * Passes each partition its own entries and all watermarks. A partition's step costs more than
+ * several plans do, so events are posted as late as the requests that may wait for them allow: at
+ * once for an entry of this node's stream, at the next flush for another request, and otherwise
+ * every {@link #IDLE_INTERVAL_MICROS}.
  */
 final class EventPublisher implements ReplicationListener<EventPublisher.EntryHandle> {
-  /** How often a partition gets watermarks that no entry waits for. */
+  /** How often a partition gets events that no request waits for. */
   static final long IDLE_INTERVAL_MICROS = 10_000;
+
+  /** This many events are posted at the next flush, because an own entry would wait behind them. */
+  static final int MAX_IDLE_EVENT_COUNT = 256;
 
   /** An entry counts as one more event for each this many bytes. */
   private static final int BYTES_PER_EVENT = 512;
@@ -35,7 +39,7 @@ final class EventPublisher implements ReplicationListener<EventPublisher.EntryHa
   private record LargeEntry(long eventIndex, int extraEventCount) {}
 
   /** An entry, and the queues of the partitions that it touches. */
-  record EntryHandle(long entryId, int stream, long position, List<EventQueue> queues) {}
+  record EntryHandle(long entryId, int stream, long position, boolean isAwaited, List<EventQueue> queues) {}
 
   /** The events that one partition has yet to get. */
   static final class EventQueue {
@@ -55,6 +59,9 @@ final class EventPublisher implements ReplicationListener<EventPublisher.EntryHa
 
     private boolean isUrgent;
 
+    /** Whether an event concerns an entry that another shard or a forwarded request awaits. */
+    private boolean isAwaited;
+
     private EventQueue(int partition, int streamCount) {
       this.partition = partition;
       postedWatermarks = new long[streamCount];
@@ -67,16 +74,18 @@ final class EventPublisher implements ReplicationListener<EventPublisher.EntryHa
   private final StatusRegistry registry;
   private final WorkerLayout layout;
   private final List<EventQueue> queues;
+  private final int nodeIndex;
   private final int ownStream;
   private final long[] watermarks;
   private final IntervalTimer idleTimer = new IntervalTimer(IDLE_INTERVAL_MICROS);
-  private long highestSeenPosition;
+  
   private long lastEntryId;
 
   EventPublisher(ReplicaConfig config, NodeEnvironment environment, StatusRegistry registry) {
     shardMap = config.shardMap();
     generationId = config.generation().id();
-    ownStream = config.getRegion();
+    nodeIndex = config.nodeIndex();
+ ownStream = config.getRegion();
     watermarks = new long[config.getRegionCount()];
     this.environment = environment;
     this.registry = registry;
@@ -94,15 +103,21 @@ final class EventPublisher implements ReplicationListener<EventPublisher.EntryHa
     }
     boolean isIdlePostDue = isFlush && idleTimer.pollExpiry(environment.getMonotonicMicros());
     for (EventQueue queue : queues) {
-      long awaitedPosition = isFlush ? highestSeenPosition : queue.awaitedPosition;
+      
       if (queue.isUrgent
           || isIdlePostDue
-          || (isFlush && !queue.events.isEmpty())
-          || queue.postedLowestWatermark < Math.min(lowestWatermark, awaitedPosition)) {
+          || (isFlush && isDueAtFlush(queue))
+          || queue.postedLowestWatermark < Math.min(lowestWatermark, queue.awaitedPosition)) {
         queue.postedLowestWatermark = lowestWatermark;
         postEvents(queue);
       }
     }
+  }
+
+  private boolean isDueAtFlush(EventQueue queue) {
+    return queue.isAwaited
+        || queue.events.size() >= MAX_IDLE_EVENT_COUNT
+        || (!queue.events.isEmpty() && registry.isWaiting(queue.partition));
   }
 
   /** Counts a large entry as several events, so that the result bounds the queues' memory. */
@@ -128,7 +143,7 @@ final class EventPublisher implements ReplicationListener<EventPublisher.EntryHa
             ? position + LayoutEdit.HANDOVER_DELAY + 1
             : position);
     EntryHandle handle =
-        new EntryHandle(++lastEntryId, stream, position, selectQueues(payload.zones()));
+        new EntryHandle(++lastEntryId, stream, position, payload.crossesShards() || Positions.getNodeIndex(position) == nodeIndex, selectQueues(payload.zones()));
     StreamEvent event = new StreamEvent.EntrySeen(handle.entryId(), position, payload);
     for (int index = 0; index < handle.queues().size(); index++) {
       EventQueue queue = handle.queues().get(index);
@@ -138,8 +153,9 @@ final class EventPublisher implements ReplicationListener<EventPublisher.EntryHa
                 queue.postedCount + queue.events.size(), payloadBytes.length / BYTES_PER_EVENT));
       }
       queue.events.add(event);
-    }
-    return handle;
+ queue.isAwaited |= payload.crossesShards();
+ }
+ return handle;
   }
 
   @Override
@@ -148,7 +164,8 @@ final class EventPublisher implements ReplicationListener<EventPublisher.EntryHa
     for (int index = 0; index < handle.queues().size(); index++) {
       EventQueue queue = handle.queues().get(index);
       queue.events.add(event);
-      if (handle.stream() == ownStream) {
+      queue.isAwaited |= handle.isAwaited();
+ if (handle.stream() == ownStream) {
         queue.isUrgent = true;
         queue.awaitedPosition = Math.max(queue.awaitedPosition, handle.position());
       }
@@ -187,6 +204,7 @@ final class EventPublisher implements ReplicationListener<EventPublisher.EntryHa
             queue.partition, queue.events, environment.getMonotonicMicros()));
     queue.events = new ArrayList<>();
     queue.isUrgent = false;
+ queue.isAwaited = false;
   }
 
   private List<EventQueue> selectQueues(int[] zones) {

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.replica.status;
 
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import com.nightjar.skyway.engine.EngineStatistics;
 import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.Positions;
@@ -57,6 +58,7 @@ public final class StatusRegistry {
   private final AtomicReferenceArray<WorkerStatistics> statistics;
   private final AtomicLongArray freedPositions;
   private final AtomicLongArray indexedPositions;
+  private final AtomicIntegerArray waitingFlags;
   private volatile SequencerReport report;
   private volatile ClockLag clockLag = ClockLag.NONE;
   private final AtomicReference<GenerationRange> generationRange;
@@ -88,7 +90,8 @@ public final class StatusRegistry {
     this.config = config;
     this.monotonicClock = monotonicClock;
     layout = new WorkerLayout(config);
-    indexedPositions = new AtomicLongArray(layout.getPartitionCount());
+    waitingFlags = new AtomicIntegerArray(layout.getPartitionCount());
+ indexedPositions = new AtomicLongArray(layout.getPartitionCount());
     freedPositions = new AtomicLongArray(config.shardMap().getPartitionCount());
     generationRange = new AtomicReference<>(GenerationRange.createInitial(config.generation()));
     progress =
@@ -185,6 +188,15 @@ public final class StatusRegistry {
         .distinct()
         .sorted()
         .toList();
+  }
+
+  public void publishWaiting(int partition, boolean isWaiting) {
+    waitingFlags.setRelease(layout.getLocalIndex(partition), isWaiting ? 1 : 0);
+  }
+
+  /** Returns whether a read or a committed plan of this node waits for the partition's events. */
+  public boolean isWaiting(int partition) {
+    return waitingFlags.get(layout.getLocalIndex(partition)) != 0;
   }
 
   public PartitionProgress getProgress(int partition) {

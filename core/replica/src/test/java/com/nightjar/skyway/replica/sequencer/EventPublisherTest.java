@@ -2,6 +2,7 @@ package com.nightjar.skyway.replica.sequencer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.AirspaceConfig;
 import com.nightjar.skyway.model.BinaryWriter;
@@ -78,6 +79,39 @@ final class EventPublisherTest implements NodeEnvironment {
     assertThat(publishEvents(true)).hasSize(2);
   }
 
+  @Test
+  void defersEntriesOfOtherStreamsUntilRequestWaits() {
+    publishEvents(true);
+    commitRemoteEntry();
+    assertThat(publishEvents(true)).isEmpty();
+
+    nowMicros += EventPublisher.IDLE_INTERVAL_MICROS;
+    assertThat(publishEvents(true)).hasSize(2);
+
+    commitRemoteEntry();
+    registry.publishWaiting(0, true);
+    assertThat(publishEvents(true)).hasSize(2);
+  }
+
+  @Test
+  void postsFullBatchOfOtherStreamsAtFlush() {
+    publishEvents(true);
+    for (int count = 0; count < EventPublisher.MAX_IDLE_EVENT_COUNT; count += 2) {
+      assertThat(publishEvents(true)).isEmpty();
+      commitRemoteEntry();
+    }
+
+    assertThat(publishEvents(true)).hasSize(EventPublisher.MAX_IDLE_EVENT_COUNT);
+  }
+
+  @Test
+  void postsEntryAcrossShardsAtFlush() {
+    publishEvents(true);
+    commitRemoteEntry(1, 3);
+
+    assertThat(publishEvents(true)).hasSize(2);
+  }
+
   @Override
   public long getWallClockMicros() {
     return nowMicros;
@@ -113,6 +147,13 @@ final class EventPublisherTest implements NodeEnvironment {
             new EncodedPlan(new PlanId(1, 2, 3), new byte[contentBytes]), new int[] {7}, new int[0])
         .writeTo(writer);
     publisher.onEntryCommitted(publisher.onEntrySeen(stream, POSITION, writer.toByteArray()));
+  }
+
+  private void commitRemoteEntry(int... partNodes) {
+    BinaryWriter writer = new BinaryWriter(64);
+    new EntryPayload(new EncodedPlan(new PlanId(1, 2, 3), new byte[40]), new int[] {7}, partNodes)
+        .writeTo(writer);
+    publisher.onEntryCommitted(publisher.onEntrySeen(1, Positions.createPosition(1, 1), writer.toByteArray()));
   }
 
   private List<StreamEvent> publishEvents(boolean isFlush) {

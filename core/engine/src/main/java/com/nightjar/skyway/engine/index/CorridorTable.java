@@ -81,9 +81,9 @@ public final class CorridorTable {
         : new Airspace.CorridorIndex((int) (word >>> Integer.SIZE), (int) word);
   }
 
-  boolean hasCorridor(long tile, long cellMask) {
-    int row = findRow(tile);
-    return row != RowTable.MISSING && (rows.getWord(row + CELL_MASK) & cellMask) != 0;
+  /** Loads what {@link #visitCorridors} reads first for {@code tile}, and returns any value. */
+  long prefetchTile(long tile) {
+    return rows.prefetchRow(tile);
   }
 
   /** Visits the corridors that contain a cell of {@code area}. */

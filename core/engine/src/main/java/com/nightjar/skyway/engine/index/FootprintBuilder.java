@@ -28,6 +28,9 @@ public final class FootprintBuilder {
   private boolean isLastZoneOwn;
   private boolean mayHaveForeignZone;
 
+  @SuppressWarnings("UnusedVariable") // The stores keep the compiler from removing the prefetches.
+  private long prefetchSum;
+
   public FootprintBuilder(
       Airspace airspace, ShardMap shardMap, int shard, Tiles tiles, CorridorTable corridors) {
     this.airspace = airspace;
@@ -65,11 +68,9 @@ public final class FootprintBuilder {
       addGroup(group, hasNetworkZone);
     }
     if (hasNetworkZone) {
-      for (int index = 0, count = builder.getAreaCount(); index < count; index++) {
-        corridors.visitCorridors(builder.finishArea(index), corridorCollector);
-      }
-    }
-    List<Area> areas = new ArrayList<>(builder.getAreaCount());
+      addCorridors();
+ }
+ List<Area> areas = new ArrayList<>(builder.getAreaCount());
     for (int index = 0; index < builder.getAreaCount(); index++) {
       Area area = builder.finishArea(index);
       if (!hasNetworkZone || isOwnTile(area.getTile())) {
@@ -143,6 +144,19 @@ public final class FootprintBuilder {
         layers &= ~LayerSlots.getLayerMask(band);
       }
       slot += slotCount;
+    }
+  }
+
+  /** Adds the corridors that contain the builder's cells, which may be another partition's. */
+  private void addCorridors() {
+    int areaCount = builder.getAreaCount();
+    long sum = 0;
+    for (int index = 0; index < areaCount; index++) {
+      sum += corridors.prefetchTile(builder.finishArea(index).getTile());
+    }
+    prefetchSum = sum;
+    for (int index = 0; index < areaCount; index++) {
+      corridors.visitCorridors(builder.finishArea(index), corridorCollector);
     }
   }
 

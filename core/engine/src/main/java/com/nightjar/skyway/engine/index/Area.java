@@ -186,7 +186,7 @@ public final class Area {
   }
 
   private boolean isOverlapping(long box) {
-    if ((box & unionMask) != 0) {
+    if (Boxes.isOverlapping(box, unionMask, lanes)) {
       for (int index = 0; index < boxCount; index++) {
         if (Boxes.isOverlapping(boxes[index], Boxes.getMask(box), Boxes.getLanes(box))) {
           return true;

@@ -127,6 +127,15 @@ public final class FootprintBuilder {
   private void addCells(long tile, long mask, int reservationIndex) {
     long slot = airspace.getStartSlot(groups.getStartSeconds(reservationIndex));
     long endSlot = airspace.getEndSlot(groups.getEndSeconds(reservationIndex));
+    long layerMask = groups.getLayerMask(reservationIndex);
+    int firstBand = LayerSlots.getBand(Long.numberOfTrailingZeros(layerMask));
+    // Most reservations lie in one bucket of a tile, and entering the loops costs more than that box.
+    if (Tiles.getPeriod(slot) == Tiles.getPeriod(endSlot - 1) && slot < endSlot
+        && layerMask != 0 && (layerMask & ~LayerSlots.getLayerMask(firstBand)) == 0) {
+      builder.addBox(tile, firstBand, Tiles.getPeriod(slot),
+          Boxes.createBox(mask, LayerSlots.getBandLayers(firstBand, layerMask), Tiles.getSlotOffset(slot), Tiles.getSlotOffset(endSlot - 1)));
+      return;
+    }
     while (slot < endSlot) {
       int startOffset = Tiles.getSlotOffset(slot);
       int slotCount = (int) Math.min(endSlot - slot, Tiles.PERIOD_SLOT_COUNT - startOffset);

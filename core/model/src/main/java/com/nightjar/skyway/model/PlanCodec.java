@@ -239,9 +239,7 @@ public final class PlanCodec {
   public static long hashOperator(byte[] content) {
     BinaryReader reader = skipPreamble(content);
     int byteCount = reader.readCount();
-    PlanHasher hasher = PlanHasher.getInstance();
-    hasher.hashBytes(content, reader.getOffset(), byteCount);
-    return hasher.getHashWord(0);
+    return PlanHasher.getInstance().hashName(content, reader.getOffset(), byteCount);
   }
 
   /** Decodes only {@link Header#operator}. */

@@ -1,7 +1,7 @@
 package com.nightjar.skyway.engine;
 
-import org.jspecify.annotations.Nullable;
 import com.nightjar.skyway.model.EncodedPlan;
+import org.jspecify.annotations.Nullable;
 
 /** The engine's handle for one log entry of a plan. A plan may have several attempts. */
 public interface Attempt {

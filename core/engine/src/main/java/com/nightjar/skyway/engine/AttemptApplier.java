@@ -1,12 +1,12 @@
 package com.nightjar.skyway.engine;
 
-import java.util.ArrayList;
 import com.nightjar.skyway.engine.TrackedAttempt.Phase;
 import com.nightjar.skyway.engine.index.PlanTable;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Status;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

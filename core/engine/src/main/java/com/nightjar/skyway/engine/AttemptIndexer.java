@@ -136,8 +136,6 @@ final class AttemptIndexer {
     return attempts;
   }
 
-  
-
   private void indexAttempt(TrackedAttempt attempt) {
     if (attempt.isInadmissible) {
       attempt.candidateRuleMask = Evaluator.ALL_RULES;

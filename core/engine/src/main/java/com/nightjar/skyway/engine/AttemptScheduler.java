@@ -1,7 +1,5 @@
 package com.nightjar.skyway.engine;
 
-import java.util.List;
-import java.util.ArrayList;
 import com.nightjar.skyway.engine.TrackedAttempt.Phase;
 import com.nightjar.skyway.engine.index.PlanTable;
 import com.nightjar.skyway.model.Airspace;
@@ -15,6 +13,8 @@ import com.nightjar.skyway.model.Rule;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Verdict;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -91,14 +91,7 @@ final class AttemptScheduler {
     int handle = retention.addRow(plan.id(), operatorHash, position, preamble.latestEndSeconds());
 
     TrackedAttempt attempt =
-        new TrackedAttempt(
-            position,
-            plan,
-            preamble.replaces(),
-            handle,
-            zones,
-            isShared,
-            airspace);
+        new TrackedAttempt(position, plan, preamble.replaces(), handle, zones, isShared, airspace);
     directory.attempts.setAttempt(handle, attempt);
     statistics.recordAdded();
     if (position - positions.indexedPosition > MAX_UNCOUNTED_LEAD) {
@@ -173,8 +166,8 @@ final class AttemptScheduler {
     int blockedCount = 0;
     for (int wokenCount = 0; ; wokenCount++) {
       while (!readyAttempts.isEmpty()) {
- finishReadyAttempts();
- }
+        finishReadyAttempts();
+      }
       if (wokenGroups.isEmpty() || blockedCount == MAX_BLOCKED_SHARED_COUNT) {
         return false;
       }

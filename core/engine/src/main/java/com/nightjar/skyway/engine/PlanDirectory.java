@@ -30,8 +30,8 @@ final class PlanDirectory {
   }
 
   /**
-   * Loads the plans and rows of attempts that have left the cache while they waited. Each loop is so
-   * short that its cache misses overlap.
+   * Loads the plans and rows of attempts that have left the cache while they waited. Each loop is
+   * so short that its cache misses overlap.
    */
   void prefetchAttempts(List<TrackedAttempt> batch) {
     long sum = 0;

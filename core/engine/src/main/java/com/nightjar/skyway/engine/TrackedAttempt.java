@@ -1,9 +1,9 @@
 package com.nightjar.skyway.engine;
 
-import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.engine.index.Area;
 import com.nightjar.skyway.engine.index.PlanTable;
 import com.nightjar.skyway.engine.index.TileFootprint;
+import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.Evidence;
@@ -126,8 +126,9 @@ final class TrackedAttempt implements Attempt, Comparable<TrackedAttempt> {
       List<PlanId> targets,
       int handle,
       int[] zones,
-      boolean isShared, Airspace airspace) {
- this.airspace = airspace;
+      boolean isShared,
+      Airspace airspace) {
+    this.airspace = airspace;
     this.position = position;
     this.plan = plan;
     this.handle = handle;
@@ -154,9 +155,9 @@ final class TrackedAttempt implements Attempt, Comparable<TrackedAttempt> {
   @Override
   public long getExcessBytes() {
     if (excessBytes < 0) {
- excessBytes = FootprintSize.estimateExcessBytes(plan, airspace);
-}
- return excessBytes;
+      excessBytes = FootprintSize.estimateExcessBytes(plan, airspace);
+    }
+    return excessBytes;
   }
 
   @Override
@@ -239,7 +240,7 @@ final class TrackedAttempt implements Attempt, Comparable<TrackedAttempt> {
 
   @Override
   public boolean isUndecided() {
- return phase.isUndecided();
+    return phase.isUndecided();
   }
 
   /** Reads what a decision and its append to the history read first, and returns any value. */

@@ -2,8 +2,8 @@ package com.nightjar.skyway.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.nightjar.skyway.model.AirspaceConfig;
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.AirspaceConfig;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.PlanId;
 import java.util.List;
@@ -22,7 +22,8 @@ class AttemptHeapTest {
     PriorityQueue<TrackedAttempt> expected = new PriorityQueue<>();
     for (int handle = 0; handle < 3000; handle++) {
       TrackedAttempt attempt =
-          new TrackedAttempt(random.nextInt(100), plan, List.of(), handle, new int[0], false, AIRSPACE);
+          new TrackedAttempt(
+              random.nextInt(100), plan, List.of(), handle, new int[0], false, AIRSPACE);
       heap.addAttempt(attempt);
       expected.add(attempt);
       while (!expected.isEmpty() && random.nextInt(10) < (handle / 1000 == 1 ? 7 : 2)) {

@@ -239,7 +239,9 @@ public final class PlanCodec {
   public static long hashOperator(byte[] content) {
     BinaryReader reader = skipPreamble(content);
     int byteCount = reader.readCount();
-    return PlanHasher.getInstance().hashName(content, reader.getOffset(), byteCount);
+    PlanHasher hasher = PlanHasher.getInstance();
+    hasher.hashBytes(content, reader.getOffset(), byteCount);
+    return hasher.getHashWord(0);
   }
 
   /** Decodes only {@link Header#operator}. */

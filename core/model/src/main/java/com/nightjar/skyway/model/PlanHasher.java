@@ -1,7 +1,5 @@
 package com.nightjar.skyway.model;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Arrays;
 import java.nio.ByteBuffer;
 import java.security.DigestException;
 import java.security.MessageDigest;
@@ -13,16 +11,11 @@ import java.security.NoSuchAlgorithmException;
  */
 final class PlanHasher {
   private static final int HASH_BYTES = 32;
-  private static final int NAME_CACHE_SIZE = 2048;
   private static final ThreadLocal<PlanHasher> INSTANCE = ThreadLocal.withInitial(PlanHasher::new);
 
   private final BinaryWriter input = new BinaryWriter(1024);
   private final ByteBuffer hash = ByteBuffer.allocate(HASH_BYTES);
   private final MessageDigest digest;
-
-  // A direct-mapped cache of the arguments and results of hashName.
-  private final byte[] @Nullable [] cachedNames = new byte[NAME_CACHE_SIZE][];
-  private final long[] cachedNameHashes = new long[NAME_CACHE_SIZE];
 
   private PlanHasher() {
     try {
@@ -54,22 +47,6 @@ final class PlanHasher {
     } catch (DigestException exception) {
       throw new IllegalStateException("SHA-256 has " + HASH_BYTES + " bytes", exception);
     }
-  }
-
-  /** Returns the first word of the hash of a short name that is likely to recur. */
-  long hashName(byte[] bytes, int offset, int byteCount) {
-    int slot = 0;
-    for (int index = offset; index < offset + byteCount; index++) {
-      slot = 31 * slot + bytes[index];
-    }
-    slot &= NAME_CACHE_SIZE - 1;
-    byte[] name = cachedNames[slot];
-    if (name == null || !Arrays.equals(name, 0, name.length, bytes, offset, offset + byteCount)) {
-      hashBytes(bytes, offset, byteCount);
-      cachedNames[slot] = Arrays.copyOfRange(bytes, offset, offset + byteCount);
-      cachedNameHashes[slot] = getHashWord(0);
-    }
-    return cachedNameHashes[slot];
   }
 
   /** Returns the big-endian 64-bit word at {@code wordIndex} of the latest hash. */

@@ -69,8 +69,8 @@ public final class FootprintBuilder {
     }
     if (hasNetworkZone) {
       addCorridors();
- }
- List<Area> areas = new ArrayList<>(builder.getAreaCount());
+    }
+    List<Area> areas = new ArrayList<>(builder.getAreaCount());
     for (int index = 0; index < builder.getAreaCount(); index++) {
       Area area = builder.finishArea(index);
       if (!hasNetworkZone || isOwnTile(area.getTile())) {
@@ -129,11 +129,21 @@ public final class FootprintBuilder {
     long endSlot = airspace.getEndSlot(groups.getEndSeconds(reservationIndex));
     long layerMask = groups.getLayerMask(reservationIndex);
     int firstBand = LayerSlots.getBand(Long.numberOfTrailingZeros(layerMask));
-    // Most reservations lie in one bucket of a tile, and entering the loops costs more than that box.
-    if (Tiles.getPeriod(slot) == Tiles.getPeriod(endSlot - 1) && slot < endSlot
-        && layerMask != 0 && (layerMask & ~LayerSlots.getLayerMask(firstBand)) == 0) {
-      builder.addBox(tile, firstBand, Tiles.getPeriod(slot),
-          Boxes.createBox(mask, LayerSlots.getBandLayers(firstBand, layerMask), Tiles.getSlotOffset(slot), Tiles.getSlotOffset(endSlot - 1)));
+    // Most reservations lie in one bucket of a tile, and entering the loops costs more than that
+    // box.
+    if (Tiles.getPeriod(slot) == Tiles.getPeriod(endSlot - 1)
+        && slot < endSlot
+        && layerMask != 0
+        && (layerMask & ~LayerSlots.getLayerMask(firstBand)) == 0) {
+      builder.addBox(
+          tile,
+          firstBand,
+          Tiles.getPeriod(slot),
+          Boxes.createBox(
+              mask,
+              LayerSlots.getBandLayers(firstBand, layerMask),
+              Tiles.getSlotOffset(slot),
+              Tiles.getSlotOffset(endSlot - 1)));
       return;
     }
     while (slot < endSlot) {

@@ -1,15 +1,15 @@
 package com.nightjar.skyway.replica.partition;
 
-import com.nightjar.skyway.model.Positions;
-import java.util.ArrayDeque;
 import com.nightjar.skyway.engine.Attempt;
 import com.nightjar.skyway.engine.Engine;
 import com.nightjar.skyway.model.BinaryReader;
 import com.nightjar.skyway.model.EncodedPlan;
+import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.replica.message.EntryPayload;
 import com.nightjar.skyway.replica.message.StreamEvent;
 import com.nightjar.skyway.storage.DeferredAttempt;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -27,8 +27,6 @@ final class AttemptFeeder {
   private final PendingSubmissions submissions;
   private final GenerationGate gate;
 
-  
-
   /** The entries that are neither committed nor discarded. */
   private final Long2ObjectHashMap<Attempt> entriesById = new Long2ObjectHashMap<>();
 
@@ -39,7 +37,9 @@ final class AttemptFeeder {
   /** The committed attempts that this node stamped, from the first that has no verdict. */
   private final ArrayDeque<Attempt> awaitedAttempts = new ArrayDeque<>();
 
-  AttemptFeeder(int nodeIndex, ShardMap shardMap,
+  AttemptFeeder(
+      int nodeIndex,
+      ShardMap shardMap,
       Engine engine,
       UnappliedBacklog backlog,
       VoteTally tally,
@@ -47,7 +47,7 @@ final class AttemptFeeder {
       PendingSubmissions submissions,
       GenerationGate gate) {
     this.nodeIndex = nodeIndex;
- this.shardMap = shardMap;
+    this.shardMap = shardMap;
     this.engine = engine;
     this.backlog = backlog;
     this.tally = tally;
@@ -94,7 +94,8 @@ final class AttemptFeeder {
 
   /** Returns whether a client of this node may wait for the verdict of a committed attempt. */
   boolean hasAwaitedAttempt() {
-    while (awaitedAttempts.peek() instanceof Attempt first && (!first.isUndecided() || first.isDeferred())) {
+    while (awaitedAttempts.peek() instanceof Attempt first
+        && (!first.isUndecided() || first.isDeferred())) {
       awaitedAttempts.remove();
     }
     return !awaitedAttempts.isEmpty();
@@ -108,7 +109,9 @@ final class AttemptFeeder {
   Attempt addDeferredAttempt(DeferredAttempt deferred) {
     Attempt attempt = engine.findUnappliedAttempt(deferred.position(), deferred.id());
     if (attempt == null) {
-      attempt = addAttempt(deferred.position(), EntryPayload.readFrom(new BinaryReader(deferred.payload())));
+      attempt =
+          addAttempt(
+              deferred.position(), EntryPayload.readFrom(new BinaryReader(deferred.payload())));
     }
     commitAttempt(attempt);
     return attempt;
@@ -116,9 +119,9 @@ final class AttemptFeeder {
 
   private void commitAttempt(Attempt attempt) {
     engine.commitAttempt(attempt);
- if (Positions.getNodeIndex(attempt.getPosition()) == nodeIndex) {
- awaitedAttempts.add(attempt);
- }
+    if (Positions.getNodeIndex(attempt.getPosition()) == nodeIndex) {
+      awaitedAttempts.add(attempt);
+    }
     if (attempt.isShared()) {
       tally.handleCommit(attempt);
     } else {

@@ -116,7 +116,15 @@ public final class Partition {
     votes =
         new VoteTransport(config, id, tally, store, health, directory, outbox, counters, registry);
     feeder =
-        new AttemptFeeder(config.nodeIndex(), shardMap, engine, health.getBacklog(), tally, votes, submissions, gate);
+        new AttemptFeeder(
+            config.nodeIndex(),
+            shardMap,
+            engine,
+            health.getBacklog(),
+            tally,
+            votes,
+            submissions,
+            gate);
     deferredAttempts = new DeferredAttempts(engine, store, tally, health.getBacklog(), counters);
     reader =
         new PartitionReader(
@@ -310,7 +318,7 @@ public final class Partition {
   private void publishProgress(long nowMicros) {
     health.setIncomplete(pruner.isIncomplete());
     registry.publishWaiting(id, feeder.hasAwaitedAttempt() || reader.getWaitingCount() > 0);
- registry.publishFreedPosition(id, store.getFreedThrough());
+    registry.publishFreedPosition(id, store.getFreedThrough());
     registry.publishDeferralLevel(id, health.getBacklog().getSharedLevel());
     registry.publishConfiguration(engine.getConfiguration(), engine.getConfigurationThrough());
     registry.publishProgress(

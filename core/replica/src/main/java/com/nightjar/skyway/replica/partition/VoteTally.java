@@ -57,7 +57,9 @@ final class VoteTally {
   }
 
   @Nullable SharedAttempt findAttempt(Attempt attempt) {
-    return attempt.getAttachment() instanceof SharedAttempt shared && !shared.isRemoved ? shared : null;
+    return attempt.getAttachment() instanceof SharedAttempt shared && !shared.isRemoved
+        ? shared
+        : null;
   }
 
   /** Returns the attempts that are not deferred, in position order. */
@@ -74,7 +76,7 @@ final class VoteTally {
   SharedAttempt addEntry(Attempt attempt, int stream, int[] partitions, int[] partNodes) {
     SharedAttempt shared = registerAttempt(createKey(attempt), stream);
     shared.attempt = attempt;
- attempt.setAttachment(shared);
+    attempt.setAttachment(shared);
     shared.partitions = partitions;
     shared.partNodes = partNodes;
     return shared;

@@ -39,7 +39,8 @@ final class EventPublisher implements ReplicationListener<EventPublisher.EntryHa
   private record LargeEntry(long eventIndex, int extraEventCount) {}
 
   /** An entry, and the queues of the partitions that it touches. */
-  record EntryHandle(long entryId, int stream, long position, boolean isAwaited, List<EventQueue> queues) {}
+  record EntryHandle(
+      long entryId, int stream, long position, boolean isAwaited, List<EventQueue> queues) {}
 
   /** The events that one partition has yet to get. */
   static final class EventQueue {
@@ -78,14 +79,14 @@ final class EventPublisher implements ReplicationListener<EventPublisher.EntryHa
   private final int ownStream;
   private final long[] watermarks;
   private final IntervalTimer idleTimer = new IntervalTimer(IDLE_INTERVAL_MICROS);
-  
+
   private long lastEntryId;
 
   EventPublisher(ReplicaConfig config, NodeEnvironment environment, StatusRegistry registry) {
     shardMap = config.shardMap();
     generationId = config.generation().id();
     nodeIndex = config.nodeIndex();
- ownStream = config.getRegion();
+    ownStream = config.getRegion();
     watermarks = new long[config.getRegionCount()];
     this.environment = environment;
     this.registry = registry;
@@ -103,7 +104,7 @@ final class EventPublisher implements ReplicationListener<EventPublisher.EntryHa
     }
     boolean isIdlePostDue = isFlush && idleTimer.pollExpiry(environment.getMonotonicMicros());
     for (EventQueue queue : queues) {
-      
+
       if (queue.isUrgent
           || isIdlePostDue
           || (isFlush && isDueAtFlush(queue))
@@ -143,7 +144,12 @@ final class EventPublisher implements ReplicationListener<EventPublisher.EntryHa
             ? position + LayoutEdit.HANDOVER_DELAY + 1
             : position);
     EntryHandle handle =
-        new EntryHandle(++lastEntryId, stream, position, payload.crossesShards() || Positions.getNodeIndex(position) == nodeIndex, selectQueues(payload.zones()));
+        new EntryHandle(
+            ++lastEntryId,
+            stream,
+            position,
+            payload.crossesShards() || Positions.getNodeIndex(position) == nodeIndex,
+            selectQueues(payload.zones()));
     StreamEvent event = new StreamEvent.EntrySeen(handle.entryId(), position, payload);
     for (int index = 0; index < handle.queues().size(); index++) {
       EventQueue queue = handle.queues().get(index);
@@ -153,9 +159,9 @@ final class EventPublisher implements ReplicationListener<EventPublisher.EntryHa
                 queue.postedCount + queue.events.size(), payloadBytes.length / BYTES_PER_EVENT));
       }
       queue.events.add(event);
- queue.isAwaited |= payload.crossesShards();
- }
- return handle;
+      queue.isAwaited |= payload.crossesShards();
+    }
+    return handle;
   }
 
   @Override
@@ -165,7 +171,7 @@ final class EventPublisher implements ReplicationListener<EventPublisher.EntryHa
       EventQueue queue = handle.queues().get(index);
       queue.events.add(event);
       queue.isAwaited |= handle.isAwaited();
- if (handle.stream() == ownStream) {
+      if (handle.stream() == ownStream) {
         queue.isUrgent = true;
         queue.awaitedPosition = Math.max(queue.awaitedPosition, handle.position());
       }
@@ -204,7 +210,7 @@ final class EventPublisher implements ReplicationListener<EventPublisher.EntryHa
             queue.partition, queue.events, environment.getMonotonicMicros()));
     queue.events = new ArrayList<>();
     queue.isUrgent = false;
- queue.isAwaited = false;
+    queue.isAwaited = false;
   }
 
   private List<EventQueue> selectQueues(int[] zones) {

@@ -1,6 +1,5 @@
 package com.nightjar.skyway.replica.status;
 
-import java.util.concurrent.atomic.AtomicIntegerArray;
 import com.nightjar.skyway.engine.EngineStatistics;
 import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.Positions;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReference;
@@ -91,7 +91,7 @@ public final class StatusRegistry {
     this.monotonicClock = monotonicClock;
     layout = new WorkerLayout(config);
     waitingFlags = new AtomicIntegerArray(layout.getPartitionCount());
- indexedPositions = new AtomicLongArray(layout.getPartitionCount());
+    indexedPositions = new AtomicLongArray(layout.getPartitionCount());
     freedPositions = new AtomicLongArray(config.shardMap().getPartitionCount());
     generationRange = new AtomicReference<>(GenerationRange.createInitial(config.generation()));
     progress =

@@ -2,12 +2,12 @@ package com.nightjar.skyway.replica.sequencer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.AirspaceConfig;
 import com.nightjar.skyway.model.BinaryWriter;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.replica.MessageCategory;
@@ -153,7 +153,8 @@ final class EventPublisherTest implements NodeEnvironment {
     BinaryWriter writer = new BinaryWriter(64);
     new EntryPayload(new EncodedPlan(new PlanId(1, 2, 3), new byte[40]), new int[] {7}, partNodes)
         .writeTo(writer);
-    publisher.onEntryCommitted(publisher.onEntrySeen(1, Positions.createPosition(1, 1), writer.toByteArray()));
+    publisher.onEntryCommitted(
+        publisher.onEntrySeen(1, Positions.createPosition(1, 1), writer.toByteArray()));
   }
 
   private List<StreamEvent> publishEvents(boolean isFlush) {

@@ -30,6 +30,7 @@ The two `recovery-model-*.patch` files are separate changes to the C++ model of 
 | | [guard-and-residue](guard-and-residue.md) | When is a plan indexed, and how does the residue wait? |
 | | [executor-cost](executor-cost.md) | Where does a plan's CPU time go? |
 | | [node-cost](node-cost.md) | What does a plan cost on each thread of a node? |
+| | [replica-path](replica-path.md) | Which work for a plan can each replica omit? |
 | | [engine-hot-path](engine-hot-path.md) | What did fewer objects, lazy releases, slices and parallel loading gain? |
 | | [index-boxes](index-boxes.md) | What did boxes, packed counters and fewer long-lived objects gain? |
 | | [single-attempt-queue](single-attempt-queue.md) | How does a large plan stay cheap, and a cancelled one free its memory? |

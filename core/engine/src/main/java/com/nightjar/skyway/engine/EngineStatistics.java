@@ -9,7 +9,8 @@ import java.util.List;
  * @param indexBytes the memory that the index holds
  * @param freeBytes the part of {@code indexBytes} that later plans may reuse
  * @param spareBytes free memory beyond {@code indexBytes} that the threads of a load allocated
- * @param undecidedBytes the sum of {@link Attempt#getExcessBytes} over the undecided attempts
+ * @param undecidedBytes the sum of {@link Attempt#getExcessBytes} over the undecided attempts that
+ *     have a large indexed footprint, or that arrived while the indexing was behind
  * @param hyperedgeSizes the sizes of the cores of excluded plans, the plan included
  * @param dependencyDepths the lengths of the chains of residue plans that waited for each other
  */

@@ -34,6 +34,33 @@ class StepTest {
   }
 
   @Test
+  void countsLargeFootprintFromIndexingOrFromArrivalFarAboveWatermarks() {
+    Attempt near =
+        shard.addPlan(1000, createFlight("near", 1, ScriptedShard.createScatteredCells(1000, 1)));
+    advanceWatermarks(1000);
+    shard.engine.evaluateAttempts();
+    Attempt far =
+        shard.addPlan(
+            2_000_000, createFlight("far", 1, ScriptedShard.createScatteredCells(1000, 2)));
+    Attempt next =
+        shard.addPlan(2000, createFlight("next", 1, ScriptedShard.createScatteredCells(1000, 3)));
+    assertThat(shard.engine.getStatistics().undecidedBytes())
+        .isEqualTo(near.getExcessBytes() + far.getExcessBytes());
+
+    advanceWatermarks(2000);
+    shard.engine.evaluateAttempts();
+    shard.engine.voidAttempt(near);
+    shard.engine.voidAttempt(far);
+    assertThat(shard.engine.getStatistics().undecidedBytes())
+        .isPositive()
+        .isEqualTo(next.getExcessBytes());
+
+    shard.engine.commitAttempt(next);
+    shard.engine.evaluateAttempts();
+    assertThat(shard.engine.getStatistics().undecidedBytes()).isZero();
+  }
+
+  @Test
   void evaluatesWokenAttemptsInSeveralSteps() {
     Attempt blocker = shard.addPlan(1, createFlight("blocker", 4, CELL));
     for (int micros = 2; micros <= 5000; micros++) {

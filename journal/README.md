@@ -71,6 +71,7 @@ The two `recovery-model-*.patch` files are separate changes to the C++ model of 
 | | [jit-miscompilation](jit-miscompilation.md) | Why is one compiler optimization off? |
 | Storage | [write-ahead-log](write-ahead-log.md) | Which way of syncing is cheapest? |
 | | [plan-store](plan-store.md) | Why are plans kept outside RocksDB? |
+| | [id-runs](id-runs.md) | Why are ids kept outside RocksDB too, and terms still written at once? |
 | | [maintenance](maintenance.md) | Why do restore and reshard build a new cluster? |
 | | [salvage](salvage.md) | What replaces the forced recovery, and what can it still lose? |
 | | [stored-identity](stored-identity.md) | How are foreign or missing files recognized? |

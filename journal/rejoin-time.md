@@ -73,3 +73,26 @@ The load omits bare cancellations, and had 59.1 million plans. Its index was 0.6
 
 The load takes 520 s of CPU, so 65 s is its floor on this machine. The profile is flat: 36% reading and decoding, 37% index entries and 13% rows. No tuning of it reaches 20 s.
 A stored image of the index could: this disk reads 1.8 GB/s, which is 13 s for 23.5 GB, and eight threads touch that much memory in 8.7 s. It needs a checkpoint of the engine, and was not built.
+
+## A second attempt at the load, without a gain
+
+The targets on four cores with 15 million live plans are 20 s for a restart, and 90 s from an empty disk. **Nothing below brings them nearer, and that size was not run.**
+Three secure nodes held about 2.7 million plans of the rush, without traffic or an AOT cache. One was killed and started on four cores. The host's stolen time, for all 32 cores, is in brackets.
+
+| build | restart, s | its CPU, s | empty disk, s | its CPU, s |
+|---|---|---|---|---|
+| fd3020e6 | 15.0 (20), 13.9 (14) | 53, 49 | 31.3 (40) | 91 |
+| with the [runs of ids](id-runs.md) | 11.4 (0), 11.2 (0), 14.3 (38) | 40, 40, 49 | 31.2 (100), 30.0 (45) | 89, 87 |
+
+The runs did not alternate, and the differences follow the stolen time. Without a warm-up, a start takes 30 s of CPU until it listens: reading and footprints 8.0, index entries 6.9, rows 2.0, the compilers 5.3, and the main thread with the log 3.4.
+So the load costs 6.4 µs a plan, and 15 million plans need 24 s of four cores for it alone. A copy costs 9 µs on the deciding threads, of which four cores had two, and 3.4 in the store.
+
+| tried | result |
+|---|---|
+| The optimizing compiler keeps its priority during the load | I suspected that the load ran in profiling code. It does not: 5% of its samples are there or in the interpreter. On three cores: 19.5, 23.8 and 22.7 s against 21.1, 20.4 and 20.2. |
+| The warm-up starts after the recovery | The load ends about 5 s sooner, and the node serves later: 21.6, 23.4 and 23.5 s. |
+| One thread takes a group of blocks through all stages, so that no plan crosses cores (3da044af, reverted) | `LoadBenchmark`, 4 million plans on three shared cores: 22.2, 23.4 and 24.2 s of CPU against 24.0, 25.3 and 25.6, but 10.2 to 11.8 s elapsed against 9.8 to 10.1. |
+| Fetching during the load | Not built. The load already keeps 3.5 of four cores busy, so an overlap saves little. |
+| Copying the store as files | Not built. It would replace the copy's 12 µs a plan by the load's 6.4. |
+
+No method has over 8% of the load's profile. A stored image of the index remains the only known way to 20 s.

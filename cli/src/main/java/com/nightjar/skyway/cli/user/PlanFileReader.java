@@ -19,16 +19,16 @@ import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.function.IntConsumer;
+import java.util.regex.Pattern;
 
 /** Reads the input of {@code skyway submit}: one plan, an array of plans, or JSON Lines. */
 final class PlanFileReader {
   private static final long MAX_FILE_BYTES = 256L << 20;
 
-  /** The JSON pointers of fields with which the formats of {@code skyway import} usually start. */
-  private static final Set<String> IMPORT_FIELDS =
-      Set.of("/type", "/features", "/fileType", "/extents", "/title");
+  /** The error for a field with which the formats of {@code skyway import} usually start. */
+  private static final Pattern IMPORT_FIELD_ERROR =
+      Pattern.compile("(type|features|fileType|extents|title) is an unknown field");
 
   private static final ObjectMapper MAPPER =
       JsonMapper.builder(
@@ -85,12 +85,12 @@ final class PlanFileReader {
       throws IOException {
     int lineNumber = parser.currentTokenLocation().getLineNr();
     try {
-      Plan plan = reader.readPlan(new JsonInput(parser), importErrors);
+      Plan plan = reader.readPlan(JsonInput.copyValue(parser, /* skipsUnknownFields= */ false), importErrors);
       PlanValidator.validatePlan(plan, airspace);
       return plan;
     } catch (RequestException error) {
       String hint =
-          IMPORT_FIELDS.contains(parser.getParsingContext().pathAsPointer().toString())
+          IMPORT_FIELD_ERROR.matcher(error.getMessage()).lookingAt()
               ? "; convert a route or zone file with 'skyway import' first"
               : "";
       throw new RequestException(

@@ -26,6 +26,7 @@ import com.nightjar.skyway.model.Topology;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Instant;
+import java.util.function.Function;
 
 /**
  * Converts answers, and any other records, to and from JSON: names in snake case, enums in lower
@@ -48,6 +49,11 @@ public final class AnswerJson {
   @FunctionalInterface
   private interface TypeWriter<T> {
     void writeValue(JsonGenerator generator, T value) throws IOException;
+  }
+
+  @FunctionalInterface
+  private interface TypeReader<T> {
+    T readValue(JsonParser parser) throws IOException;
   }
 
   private AnswerJson() {}
@@ -75,21 +81,10 @@ public final class AnswerJson {
         Plan.class,
         PlanWriter.DEFAULT::writePlan,
         new PlanReader(widestGrid, TimeFormat.RFC_3339)::readPlan);
-    addType(
-        module,
-        PlanId.class,
-        (generator, id) -> generator.writeString(id.toString()),
-        input -> PlanId.parseAnswerId(input.readString()));
-    addType(
-        module,
-        Instant.class,
-        (generator, time) -> generator.writeString(Rfc3339.formatTime(time)),
-        input -> Instant.EPOCH.plusNanos(input.readTimeNanos()));
-    addType(
-        module,
-        Evidence.Path.class,
-        (generator, path) -> generator.writeString(path.getApiName()),
-        input -> Evidence.Path.parseApiName(input.readString()));
+    addStringType(module, PlanId.class, PlanId::toString, PlanId::parseAnswerId);
+    addStringType(module, Instant.class, Rfc3339::formatTime,
+        text -> Instant.EPOCH.plusNanos(Rfc3339.parseTime("the time", text)));
+    addStringType(module, Evidence.Path.class, Evidence.Path::getApiName, Evidence.Path::parseApiName);
     addType(module, CellSet.class, JsonOutput::writeCells, JsonInput::readCells);
     addType(module, Topology.class, TopologyJson::writeTopology, TopologyJson::readTopology);
     addType(module, ShardMap.class, ShardMapJson::writeShardMap, ShardMapJson::readShardMap);
@@ -99,6 +94,19 @@ public final class AnswerJson {
 
   private static <T> void addType(
       SimpleModule module, Class<T> type, TypeWriter<T> writer, JsonInput.ValueReader<T> reader) {
+    addCodec(module, type, writer,
+        parser -> reader.readValue(JsonInput.copyValue(parser, /* skipsUnknownFields= */ true)));
+  }
+
+  private static <T> void addStringType(
+      SimpleModule module, Class<T> type, Function<T, String> format, Function<String, T> parse) {
+    addCodec(module, type,
+        (generator, value) -> generator.writeString(format.apply(value)),
+        parser -> parse.apply(parser.getText()));
+  }
+
+  private static <T> void addCodec(
+      SimpleModule module, Class<T> type, TypeWriter<T> writer, TypeReader<T> reader) {
     module.addSerializer(
         type,
         new JsonSerializer<T>() {
@@ -114,7 +122,7 @@ public final class AnswerJson {
           @Override
           public T deserialize(JsonParser parser, DeserializationContext context)
               throws IOException {
-            return reader.readValue(new JsonInput(parser, /* skipsUnknownFields= */ true));
+            return reader.readValue(parser);
           }
         });
   }

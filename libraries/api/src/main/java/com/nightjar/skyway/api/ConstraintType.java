@@ -51,7 +51,7 @@ enum ConstraintType {
     return name().toLowerCase(Locale.ROOT);
   }
 
-  void checkFields(JsonInput.Fields fields) {
+  void checkFields(JsonInput.Fields fields) throws IOException {
     fields.restrictFields(allowedFields, "type " + getApiName());
     fields.requireFields(requiredFields);
   }

@@ -2,8 +2,6 @@ package com.nightjar.skyway.api;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.JsonStreamContext;
-import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.nightjar.skyway.model.CellSet;
@@ -21,11 +19,8 @@ import java.util.UUID;
  * token. A failure is a {@link RequestException} that names the field's path and its value.
  */
 public final class JsonInput {
-  private static final int MAX_QUOTED_LENGTH = 64;
-  private static final int MAX_CELL_DIGITS = 16;
-
-  /** The value of each ASCII character as a hexadecimal digit, or -1. */
-  private static final byte[] HEX_VALUES = createHexValues();
+  private static final String CELL_DESCRIPTION =
+      "an H3 cell in hexadecimal, such as \"8926cb91287ffff\"";
 
   /** Reads the value at the current token. */
   @FunctionalInterface
@@ -33,20 +28,24 @@ public final class JsonInput {
     T readValue(JsonInput input) throws IOException;
   }
 
-  private final JsonParser parser;
+  private final JsonDocument document;
+  private final JsonScanner scanner;
   private final boolean skipsUnknownFields;
   private final CellExpander expander = new CellExpander();
   private long[] cellBuffer = new long[16];
 
-  /** Reads from the current token of {@code parser}. */
-  public JsonInput(JsonParser parser) {
-    this(parser, /* skipsUnknownFields= */ false);
+  private JsonInput(JsonDocument document, boolean skipsUnknownFields) throws IOException {
+    this.document = document;
+    scanner = new JsonScanner(document);
+    this.skipsUnknownFields = skipsUnknownFields;
   }
 
-  /** A response is read with {@code skipsUnknownFields}, because a later release may add fields. */
-  JsonInput(JsonParser parser, boolean skipsUnknownFields) {
-    this.parser = parser;
-    this.skipsUnknownFields = skipsUnknownFields;
+  /**
+   * Consumes the value at the current token of {@code parser}, and returns an input at its copy. A
+   * response is read with {@code skipsUnknownFields}, because a later release may add fields.
+   */
+  public static JsonInput copyValue(JsonParser parser, boolean skipsUnknownFields) throws IOException {
+    return new JsonInput(JsonDocument.copyValue(parser), skipsUnknownFields);
   }
 
   /** Reads a document that consists of exactly one value. A byte order mark is skipped. */
@@ -67,16 +66,11 @@ public final class JsonInput {
   }
 
   private static <T> T readDocument(byte[] bytes, int length, ValueReader<T> reader) {
-    try (JsonParser parser = JsonOutput.FACTORY.createParser(bytes, 0, length)) {
-      if (parser.nextToken() == null) {
-        throw RequestException.createInvalid("the document is empty, expected JSON");
-      }
-      T value = reader.readValue(new JsonInput(parser));
-      if (parser.nextToken() != null) {
-        throw RequestException.createInvalid(
-            "the document has a second value at line %d, expected only one",
-            parser.currentTokenLocation().getLineNr());
-      }
+    try {
+      JsonInput input =
+          new JsonInput(JsonDocument.decodeBytes(bytes, length), /* skipsUnknownFields= */ false);
+      T value = reader.readValue(input);
+      input.scanner.requireEnd();
       return value;
     } catch (JsonProcessingException exception) {
       String location =
@@ -103,18 +97,18 @@ public final class JsonInput {
    * Starts an object whose fields must be among {@code fieldNames}, of which there are at most 32.
    */
   public Fields startObject(List<String> fieldNames) throws IOException {
-    requireToken(JsonToken.START_OBJECT, "an object");
+    requireToken(JsonScanner.OBJECT_START, "an object");
     return new Fields(fieldNames);
   }
 
   /** Starts an array, whose elements {@link #advanceElement} visits. */
   public void startArray() throws IOException {
-    requireToken(JsonToken.START_ARRAY, "an array");
+    requireToken(JsonScanner.ARRAY_START, "an array");
   }
 
   /** Advances to the next element of an array, and returns false at its end. */
   public boolean advanceElement() throws IOException {
-    return parser.nextToken() != JsonToken.END_ARRAY;
+    return scanner.advanceElement();
   }
 
   public <T> List<T> readList(ValueReader<T> elementReader) throws IOException {
@@ -124,12 +118,12 @@ public final class JsonInput {
   /** Reads an array, and stops at the first element beyond {@code maxCount}. */
   public <T> List<T> readList(ValueReader<T> elementReader, int maxCount) throws IOException {
     startArray();
-    JsonStreamContext owner = parser.getParsingContext().getParent();
+    int startOffset = scanner.getTokenStart();
     List<T> values = new ArrayList<>();
     while (advanceElement()) {
       if (values.size() == maxCount) {
         throw RequestException.createLimitExceeded(
-            "%s has more than the limit of %d elements", formatPath(owner), maxCount);
+            "%s has more than the limit of %d elements", document.findPath(startOffset), maxCount);
       }
       values.add(elementReader.readValue(this));
     }
@@ -137,16 +131,13 @@ public final class JsonInput {
   }
 
   public String readString() throws IOException {
-    requireToken(JsonToken.VALUE_STRING, "a string");
-    return parser.getText();
+    requireToken(JsonScanner.STRING, "a string");
+    return scanner.getText();
   }
 
   /** Reads any value. */
   public JsonNode readTree() throws IOException {
-    return AnswerJson.MAPPER
-        .reader()
-        .with(DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY)
-        .readTree(parser);
+    return scanner.readTree(AnswerJson.MAPPER.reader(DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY));
   }
 
   public UUID readUuid() throws IOException {
@@ -158,25 +149,35 @@ public final class JsonInput {
   }
 
   public boolean readBoolean() throws IOException {
-    if (!parser.currentToken().isBoolean()) {
-      throw createMismatch("true or false");
+    if (scanner.getKind() != JsonScanner.TRUE) {
+      requireToken(JsonScanner.FALSE, "true or false");
     }
-    return parser.getBooleanValue();
+    return scanner.getKind() == JsonScanner.TRUE;
   }
 
   public double readDouble() throws IOException {
-    if (!parser.currentToken().isNumeric() || !Double.isFinite(parser.getDoubleValue())) {
+    double value =
+        switch (scanner.getKind()) {
+          // An integer has no negative zero.
+          case JsonScanner.INTEGER -> Double.parseDouble(scanner.getText()) + 0.0;
+          case JsonScanner.DECIMAL -> Double.parseDouble(scanner.getText());
+          default -> Double.NaN;
+        };
+    if (!Double.isFinite(value)) {
       throw createMismatch("a number");
     }
-    return parser.getDoubleValue();
+    return value;
   }
 
   public long readLong(long minimum, long maximum) throws IOException {
-    if (parser.hasToken(JsonToken.VALUE_NUMBER_INT)
-        && parser.getNumberType() != JsonParser.NumberType.BIG_INTEGER) {
-      long value = parser.getLongValue();
-      if (value >= minimum && value <= maximum) {
-        return value;
+    if (scanner.getKind() == JsonScanner.INTEGER) {
+      try {
+        long value = scanner.parseLong();
+        if (value >= minimum && value <= maximum) {
+          return value;
+        }
+      } catch (NumberFormatException _) {
+        // The integer has more than 64 bits.
       }
     }
     throw createMismatch("an integer from %d to %d".formatted(minimum, maximum));
@@ -193,10 +194,8 @@ public final class JsonInput {
 
   /** Reads an RFC 3339 time as Unix nanoseconds. */
   public long readTimeNanos() throws IOException {
-    requireToken(JsonToken.VALUE_STRING, Rfc3339.DESCRIPTION);
-    long unixNanos =
-        Rfc3339.parseNanos(
-            parser.getTextCharacters(), parser.getTextOffset(), parser.getTextLength());
+    requireToken(JsonScanner.STRING, Rfc3339.DESCRIPTION);
+    long unixNanos = scanner.parseTime();
     if (unixNanos == Rfc3339.INVALID) {
       throw createMismatch(Rfc3339.DESCRIPTION);
     }
@@ -227,78 +226,37 @@ public final class JsonInput {
 
   /** Returns the failure for a current value that is not what {@code expectation} describes. */
   public RequestException createMismatch(String expectation) throws IOException {
-    JsonToken token = parser.currentToken();
-    JsonStreamContext context = parser.getParsingContext();
     String value =
-        switch (token) {
-          case START_OBJECT -> "an object";
-          case START_ARRAY -> "an array";
-          case VALUE_STRING -> '"' + truncateText(parser.getText()) + '"';
-          default -> truncateText(parser.getText());
+        switch (scanner.getKind()) {
+          case JsonScanner.OBJECT_START -> "an object";
+          case JsonScanner.ARRAY_START -> "an array";
+          case JsonScanner.STRING -> '"' + JsonDocument.truncateText(scanner.getText()) + '"';
+          default -> JsonDocument.truncateText(scanner.getText());
         };
-    return RequestException.createInvalid(
-        "%s is %s, expected %s",
-        formatPath(token.isStructStart() ? context.getParent() : context), value, expectation);
+    return RequestException.createInvalid("%s is %s, expected %s", getPath(), value, expectation);
   }
 
   /**
-   * Returns the path of the scalar at the current token, or of the object or array that it ends.
+   * Returns the path of the scalar at the current token, or of the object or array that it starts or
+   * ends. It parses the document again.
    */
-  public String getPath() {
-    return formatPath(parser.getParsingContext());
+  public String getPath() throws IOException {
+    return document.findPath(scanner.getTokenStart());
   }
 
   long readCell() throws IOException {
-    String expectation = "an H3 cell in hexadecimal, such as \"8926cb91287ffff\"";
-    requireToken(JsonToken.VALUE_STRING, expectation);
-    char[] characters = parser.getTextCharacters();
-    int offset = parser.getTextOffset();
-    int length = parser.getTextLength();
-    if (length == 0 || length > MAX_CELL_DIGITS) {
+    requireToken(JsonScanner.STRING, CELL_DESCRIPTION);
+    try {
+      return scanner.parseHexadecimal();
+    } catch (IllegalArgumentException _) {
+      throw createMismatch(CELL_DESCRIPTION);
+    }
+  }
+
+  private void requireToken(int kind, String expectation) throws IOException {
+    if (scanner.getKind() != kind) {
       throw createMismatch(expectation);
     }
-    long cell = 0;
-    int errorBits = 0;
-    for (int index = offset; index < offset + length; index++) {
-      char character = characters[index];
-      int digit = HEX_VALUES[character & 0x7f];
-      errorBits |= digit | (0x7f - character);
-      cell = cell << 4 | digit;
-    }
-    if (errorBits < 0) {
-      throw createMismatch(expectation);
-    }
-    return cell;
-  }
-
-  private static byte[] createHexValues() {
-    byte[] values = new byte[128];
-    for (int character = 0; character < values.length; character++) {
-      values[character] = (byte) Character.digit(character, 16);
-    }
-    return values;
-  }
-
-  private void requireToken(JsonToken token, String expectation) throws IOException {
-    if (!parser.hasToken(token)) {
-      throw createMismatch(expectation);
-    }
-  }
-
-  private static String formatPath(JsonStreamContext context) {
-    if (context.inRoot()) {
-      return "the document";
-    }
-    JsonStreamContext parent = context.getParent();
-    if (context.inArray()) {
-      return formatPath(parent) + "[" + context.getCurrentIndex() + "]";
-    }
-    String name = truncateText(context.getCurrentName());
-    return parent.inRoot() ? name : formatPath(parent) + "." + name;
-  }
-
-  private static String truncateText(String text) {
-    return text.length() > MAX_QUOTED_LENGTH ? text.substring(0, MAX_QUOTED_LENGTH) + "..." : text;
   }
 
   /** The fields of one object. Unknown and repeated fields fail; a null value counts as absent. */
@@ -314,15 +272,11 @@ public final class JsonInput {
 
     /** Advances to the value of the next field, and returns false at the end of the object. */
     public boolean advanceField() throws IOException {
-      for (String next = parser.nextFieldName(); next != null; next = parser.nextFieldName()) {
-        // Writers usually keep the declared order.
-        index =
-            index + 1 < names.size() && names.get(index + 1).equals(next)
-                ? index + 1
-                : names.indexOf(next);
+      while (scanner.advanceName()) {
+        index = findNameIndex();
         if (index < 0 && skipsUnknownFields) {
-          parser.nextToken();
-          parser.skipChildren();
+          scanner.advanceValue();
+          JsonNode _ = scanner.readTree(AnswerJson.MAPPER.reader());
           continue;
         }
         if (index < 0) {
@@ -333,12 +287,26 @@ public final class JsonInput {
           throw RequestException.createInvalid("%s is repeated", getPath());
         }
         seenMask |= 1 << index;
-        if (parser.nextToken() != JsonToken.VALUE_NULL) {
+        scanner.advanceValue();
+        if (scanner.getKind() != JsonScanner.NULL) {
           presentMask |= 1 << index;
           return true;
         }
       }
       return false;
+    }
+
+    private int findNameIndex() {
+      // Writers usually keep the declared order.
+      if (index + 1 < names.size() && scanner.matchesString(names.get(index + 1))) {
+        return index + 1;
+      }
+      for (int nameIndex = 0; nameIndex < names.size(); nameIndex++) {
+        if (scanner.matchesString(names.get(nameIndex))) {
+          return nameIndex;
+        }
+      }
+      return -1;
     }
 
     public String getName() {
@@ -350,7 +318,7 @@ public final class JsonInput {
     }
 
     /** Checks, at the end of the object, that it had all of {@code requiredNames}. */
-    public void requireFields(List<String> requiredNames) {
+    public void requireFields(List<String> requiredNames) throws IOException {
       if (Integer.bitCount(presentMask) == names.size()) {
         return;
       }
@@ -363,7 +331,7 @@ public final class JsonInput {
     }
 
     /** Checks, at the end of the object, that it had only fields among {@code allowedNames}. */
-    public void restrictFields(List<String> allowedNames, String objectDescription) {
+    public void restrictFields(List<String> allowedNames, String objectDescription) throws IOException {
       for (String fieldName : names) {
         if (!skipsUnknownFields && hasField(fieldName) && !allowedNames.contains(fieldName)) {
           throw RequestException.createInvalid(

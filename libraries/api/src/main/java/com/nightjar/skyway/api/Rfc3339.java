@@ -45,7 +45,7 @@ public final class Rfc3339 {
 
   /** Returns the Unix nanoseconds of {@code text}. {@code fieldName} is for the error message. */
   public static long parseTime(String fieldName, String text) {
-    long unixNanos = parseNanos(text.toCharArray(), 0, text.length());
+    long unixNanos = parseNanos(text);
     if (unixNanos < 0) {
       throw RequestException.createInvalid(
           "%s is \"%.64s\", expected %s", fieldName, text, DESCRIPTION);
@@ -84,8 +84,13 @@ public final class Rfc3339 {
     return TEMPLATE.length;
   }
 
+  static long parseNanos(String text) {
+    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+    return parseNanos(bytes, 0, bytes.length);
+  }
+
   /** Returns Unix nanoseconds, {@link #INVALID} or {@link #OUT_OF_RANGE}. */
-  static long parseNanos(char[] text, int start, int length) {
+  static long parseNanos(byte[] text, int start, int length) {
     if (length <= DATE_TIME_LENGTH
         || text[start + 4] != '-'
         || text[start + 7] != '-'
@@ -148,10 +153,12 @@ public final class Rfc3339 {
         : unixSeconds * Window.NANOS_PER_SECOND + fractionNanos;
   }
 
-  /** Returns a value from 0 to {@code maximum}, or -1. */
-  private static int parseTwoDigits(char[] text, int index, int maximum) {
-    int value = (text[index] - '0') * 10 + text[index + 1] - '0';
-    return isDigit(text[index]) && isDigit(text[index + 1]) && value <= maximum ? value : -1;
+  /** Returns a value from 0 to {@code maximum}, which is below 100, or else -1. */
+  private static int parseTwoDigits(byte[] text, int index, int maximum) {
+    int tens = text[index] - '0';
+    int units = text[index + 1] - '0';
+    int value = 10 * tens + units;
+    return value | ((tens | units | (9 - units) | (maximum - value)) >> 31);
   }
 
   private static void writeTwoDigits(byte[] text, int index, int value) {
@@ -159,7 +166,7 @@ public final class Rfc3339 {
     text[index + 1] = (byte) ('0' + value % 10);
   }
 
-  private static boolean isDigit(char character) {
+  private static boolean isDigit(byte character) {
     return character >= '0' && character <= '9';
   }
 }

@@ -105,13 +105,13 @@ class PlanFuzzTest {
           ZoneOffset.ofTotalSeconds(random.nextBoolean() ? 0 : 60 * random.nextInt(-1080, 1080));
       char[] text =
           DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(time.atOffset(offset)).toCharArray();
-      assertThat(Instant.EPOCH.plusNanos(Rfc3339.parseNanos(text, 0, text.length))).isEqualTo(time);
+      assertThat(Instant.EPOCH.plusNanos(Rfc3339.parseNanos(new String(text)))).isEqualTo(time);
 
       assertThat(Rfc3339.formatTime(time)).isEqualTo(time.toString());
 
       // The JDK's offsets end at 18 hours, so only the date and the time are mutated.
       text[random.nextInt(19)] = "0123456789:-T ".charAt(random.nextInt(14));
-      long unixNanos = Rfc3339.parseNanos(text, 0, text.length);
+      long unixNanos = Rfc3339.parseNanos(new String(text));
       try {
         Instant expected = OffsetDateTime.parse(new String(text)).toInstant();
         boolean isInRange =

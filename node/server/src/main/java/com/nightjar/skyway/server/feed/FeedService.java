@@ -57,6 +57,9 @@ public final class FeedService {
   /** A slow poll is checked at this interval, so that progress events and the end are in time. */
   private static final long POLL_CHECK_MILLIS = 200;
 
+  /** A subscriber without events has its access and the partitions' lag checked this often. */
+  private static final long MAX_SKIP_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
   /** Exceeds the time for which a node's own outage, once over, can explain a stale page. */
   private static final long MAX_STALL_NANOS = TimeUnit.SECONDS.toNanos(15);
 
@@ -293,7 +296,7 @@ public final class FeedService {
     }
 
     private CompletableFuture<List<FeedEvent>> pollEvents() {
-      return tail.readPage(position)
+      return readSharedPage(System.nanoTime() + MAX_SKIP_NANOS)
           .thenCompose(shared -> {
             isLive = shared.getStart() <= position;
             return isLive ? CompletableFuture.completedFuture(shared) : queueReplay();
@@ -308,6 +311,21 @@ public final class FeedService {
               },
               workers)
           .thenCompose(Function.identity());
+    }
+
+    /** Passes the pages without a notice on the thread that read them, until the deadline. */
+    private CompletableFuture<FeedPage> readSharedPage(long deadlineNanos) {
+      return tail.readPage(position)
+          .thenCompose(page -> {
+            if (page.getStart() > position
+                || page.isStale()
+                || !page.listNotices(caller, position).isEmpty()
+                || System.nanoTime() - deadlineNanos >= 0) {
+              return CompletableFuture.completedFuture(page);
+            }
+            position = Math.max(position, page.getEnd());
+            return readSharedPage(deadlineNanos);
+          });
     }
 
     /** A progress event detects a client that leaves meanwhile, whose page is then never read. */

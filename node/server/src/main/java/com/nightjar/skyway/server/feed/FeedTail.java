@@ -37,11 +37,20 @@ final class FeedTail {
    * {@code after}.
    */
   synchronized CompletableFuture<FeedPage> readPage(long after) {
-    pages.removeIf(cached -> System.nanoTime() - cached.readNanos() > MAX_PAGE_AGE_NANOS);
-    for (CachedPage cached : pages) {
-      if (cached.page().getEnd() > after) {
-        return CompletableFuture.completedFuture(cached.page());
+    long nowNanos = System.nanoTime();
+    while (!pages.isEmpty() && nowNanos - pages.getFirst().readNanos() > MAX_PAGE_AGE_NANOS) {
+      pages.removeFirst();
+    }
+    // Nearly every call is at the end.
+    FeedPage firstPage = null;
+    for (CachedPage cached : pages.reversed()) {
+      if (cached.page().getEnd() <= after) {
+        break;
       }
+      firstPage = cached.page();
+    }
+    if (firstPage != null) {
+      return CompletableFuture.completedFuture(firstPage);
     }
     if (nextPage == null || nextPage.isDone()) {
       nextPage =

@@ -85,7 +85,9 @@ final class PlanFileReader {
       throws IOException {
     int lineNumber = parser.currentTokenLocation().getLineNr();
     try {
-      Plan plan = reader.readPlan(JsonInput.copyValue(parser, /* skipsUnknownFields= */ false), importErrors);
+      Plan plan =
+          reader.readPlan(
+              JsonInput.copyValue(parser, /* skipsUnknownFields= */ false), importErrors);
       PlanValidator.validatePlan(plan, airspace);
       return plan;
     } catch (RequestException error) {

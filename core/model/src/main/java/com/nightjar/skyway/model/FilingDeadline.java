@@ -1,5 +1,6 @@
 package com.nightjar.skyway.model;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
@@ -25,8 +26,11 @@ public record FilingDeadline(long unixMicros, Supplier<String> reason) {
 
   /** Returns the deadline that the plan has if the plans that it replaces hold nothing. */
   public static FilingDeadline of(Plan plan) {
-    return createForWindows(
-        plan.constraints().stream().map(Constraint::window).toList(), plan.findFlightWindow());
+    List<Window> windows = new ArrayList<>();
+    for (Constraint constraint : plan.constraints()) {
+      windows.add(constraint.window());
+    }
+    return createForWindows(windows, plan.findFlightWindow());
   }
 
   /**

@@ -82,9 +82,13 @@ public final class AnswerJson {
         PlanWriter.DEFAULT::writePlan,
         new PlanReader(widestGrid, TimeFormat.RFC_3339)::readPlan);
     addStringType(module, PlanId.class, PlanId::toString, PlanId::parseAnswerId);
-    addStringType(module, Instant.class, Rfc3339::formatTime,
+    addStringType(
+        module,
+        Instant.class,
+        Rfc3339::formatTime,
         text -> Instant.EPOCH.plusNanos(Rfc3339.parseTime("the time", text)));
-    addStringType(module, Evidence.Path.class, Evidence.Path::getApiName, Evidence.Path::parseApiName);
+    addStringType(
+        module, Evidence.Path.class, Evidence.Path::getApiName, Evidence.Path::parseApiName);
     addType(module, CellSet.class, JsonOutput::writeCells, JsonInput::readCells);
     addType(module, Topology.class, TopologyJson::writeTopology, TopologyJson::readTopology);
     addType(module, ShardMap.class, ShardMapJson::writeShardMap, ShardMapJson::readShardMap);
@@ -94,13 +98,18 @@ public final class AnswerJson {
 
   private static <T> void addType(
       SimpleModule module, Class<T> type, TypeWriter<T> writer, JsonInput.ValueReader<T> reader) {
-    addCodec(module, type, writer,
+    addCodec(
+        module,
+        type,
+        writer,
         parser -> reader.readValue(JsonInput.copyValue(parser, /* skipsUnknownFields= */ true)));
   }
 
   private static <T> void addStringType(
       SimpleModule module, Class<T> type, Function<T, String> format, Function<String, T> parse) {
-    addCodec(module, type,
+    addCodec(
+        module,
+        type,
         (generator, value) -> generator.writeString(format.apply(value)),
         parser -> parse.apply(parser.getText()));
   }

@@ -50,7 +50,8 @@ record JsonDocument(byte[] bytes, int length) {
 
   int getStartOffset() {
     int markLength = BYTE_ORDER_MARK.length;
-    return length > markLength && Arrays.equals(bytes, 0, markLength, BYTE_ORDER_MARK, 0, markLength)
+    return length > markLength
+            && Arrays.equals(bytes, 0, markLength, BYTE_ORDER_MARK, 0, markLength)
         ? markLength
         : 0;
   }
@@ -82,7 +83,8 @@ record JsonDocument(byte[] bytes, int length) {
       requireEnd(parser);
     }
     return RequestException.createInvalid(
-        "a number has more than the limit of %d characters", StreamReadConstraints.DEFAULT_MAX_NUM_LEN);
+        "a number has more than the limit of %d characters",
+        StreamReadConstraints.DEFAULT_MAX_NUM_LEN);
   }
 
   /** Returns the path of the value that starts or ends with the token at {@code offset}. */

@@ -44,7 +44,8 @@ public final class JsonInput {
    * Consumes the value at the current token of {@code parser}, and returns an input at its copy. A
    * response is read with {@code skipsUnknownFields}, because a later release may add fields.
    */
-  public static JsonInput copyValue(JsonParser parser, boolean skipsUnknownFields) throws IOException {
+  public static JsonInput copyValue(JsonParser parser, boolean skipsUnknownFields)
+      throws IOException {
     return new JsonInput(JsonDocument.copyValue(parser), skipsUnknownFields);
   }
 
@@ -137,7 +138,8 @@ public final class JsonInput {
 
   /** Reads any value. */
   public JsonNode readTree() throws IOException {
-    return scanner.readTree(AnswerJson.MAPPER.reader(DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY));
+    return scanner.readTree(
+        AnswerJson.MAPPER.reader(DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY));
   }
 
   public UUID readUuid() throws IOException {
@@ -237,8 +239,8 @@ public final class JsonInput {
   }
 
   /**
-   * Returns the path of the scalar at the current token, or of the object or array that it starts or
-   * ends. It parses the document again.
+   * Returns the path of the scalar at the current token, or of the object or array that it starts
+   * or ends. It parses the document again.
    */
   public String getPath() throws IOException {
     return document.findPath(scanner.getTokenStart());
@@ -331,7 +333,8 @@ public final class JsonInput {
     }
 
     /** Checks, at the end of the object, that it had only fields among {@code allowedNames}. */
-    public void restrictFields(List<String> allowedNames, String objectDescription) throws IOException {
+    public void restrictFields(List<String> allowedNames, String objectDescription)
+        throws IOException {
       for (String fieldName : names) {
         if (!skipsUnknownFields && hasField(fieldName) && !allowedNames.contains(fieldName)) {
           throw RequestException.createInvalid(

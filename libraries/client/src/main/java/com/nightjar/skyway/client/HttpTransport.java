@@ -21,12 +21,14 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 
 /** Sends single HTTP requests with the cluster's CA and the caller's token. */
 final class HttpTransport implements AutoCloseable {
+  private static final Pattern TOKEN_PATTERN = Pattern.compile("[\\w.~+/=-]+");
   private static final Duration MAX_CONNECT_TIMEOUT = Duration.ofSeconds(3);
 
   private final ClientConfig config;
@@ -124,7 +126,7 @@ final class HttpTransport implements AutoCloseable {
     // A cluster without TLS checks no tokens, and a token must not travel in clear text.
     if (config.tokenSupplier() != null && endpoint.getScheme().equals("https")) {
       String token = config.tokenSupplier().get().strip();
-      if (!token.matches("[\\w.~+/=-]+")) {
+      if (!TOKEN_PATTERN.matcher(token).matches()) {
         throw new RequestException(
             ErrorCode.UNAUTHENTICATED,
             "the token is empty or has characters that a JWT cannot have");

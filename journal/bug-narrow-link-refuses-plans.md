@@ -1,7 +1,7 @@
 # One narrow link after a congestion makes its ends refuse plans
 
 Reports: last 4
-Status: open
+Status: fixed
 
 An independent tester (a model) of the last fixes found this regression of [congestion control](bug-packet-loss-takes-majority.md).
 All links carry 50 kB/s for 15 s, are unlimited for 6 s, and then one link carries 45 kB/s. From about 5 s on, 148 to 216 of 960 plans get 503
@@ -10,9 +10,9 @@ All links carry 50 kB/s for 15 s, are unlimited for 6 s, and then one link carri
 The tester saw it in 5 of 5 runs, and neither without the earlier congestion (1 run) nor on 5abaebf5 (2 runs). It also showed after 30 s of unlimited links.
 With the narrow link kept for 70 s, the refusals ended after 22 s.
 
-**Cause.** Not established. A `SendWindow` stays limited for 60 s after its last queue. The tester suspects that the node cannot append,
-and that `AppendPolicy.canForward` then rejects the limited link to the third region. `SubmissionGate` gives the same error for a partition that is not healthy.
+**Cause.** The third region's `SendWindow` was still limited, to the little that it had sent. Relaying filled that window, so its frames reported a congested link, and the recipient dropped it as a relay.
+That repeated, while the stream's lag over the narrow link grew beyond the 1.5 s at which a partition refuses plans. The tester's and my own suspect, the append budget, was never exhausted.
 
-**Fix.** None was attempted.
+**Fix.** A window that fills although its link has had no queue for 6 s is lifted.
 
-**Test.** `lab/known-bugs/clients/narrow_link_refuses_plans_after_congestion.py`.
+**Test.** `test_one_narrow_link_after_a_congestion_causes_no_refusal` in `lab/system-tests/test_congestion.py` failed in 3 of 3 runs before the fix, and passed in 3 of 3 after it.

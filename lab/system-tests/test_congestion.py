@@ -28,7 +28,6 @@ def run_load(cluster, nodes, flights, rate, seconds):
 
 
 @pytest.mark.slow
-@pytest.mark.known_bug("narrow-link-refuses-plans", is_race=True)
 def test_one_narrow_link_after_a_congestion_causes_no_refusal():
     with Cluster(has_proxies=True, proxy_delay_seconds=0.02) as cluster:
         nodes, flights = cluster.names[:2], generate_flights()

@@ -104,9 +104,17 @@ final class SendWindow {
     }
   }
 
-  /** Records that a frame has left out entries because the window was full. */
+  /**
+   * Records that a frame has left out entries because the window was full. A window that shows only
+   * earlier traffic is lifted instead, so that a new relay does not count as congested.
+   */
   void recordFullWindow(long nowMicros) {
-    fullAtMicros = nowMicros;
+    if (isSaturated(nowMicros)) {
+      fullAtMicros = nowMicros;
+    } else {
+      windowBytes = UNLIMITED_BYTES;
+      queuedAtMicros = Timing.DISTANT_PAST_MICROS;
+    }
   }
 
   /** Returns whether entries have recently waited, in the link or for the window. */

@@ -17,6 +17,7 @@ The two `recovery-model-*.patch` files are separate changes to the C++ model of 
 | | [failure-latency](failure-latency.md) | What do clients see while nodes fail and rejoin? |
 | | [rejoin-time](rejoin-time.md) | What do a stop, a restart and a rejoin cost under load? |
 | | [lagging-node](lagging-node.md) | Why did a node that fell behind stay behind? |
+| | [datagram-links](datagram-links.md) | How does a lost packet cost no round trip? |
 | | [congestion-control](congestion-control.md) | How does TCP keep its rate under loss? |
 | | [overload-control](overload-control.md) | When does a node refuse plans, and whose? |
 | | [early-refusal](early-refusal.md) | How does an overload end with its cause? |

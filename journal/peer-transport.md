@@ -76,7 +76,9 @@ So detection gave nearly all of the gain. The two kinds of pacing together lower
 it only adds latency. The protocol thread polls twice in each flush interval, so a delay is rounded up to
 the next poll, and handshakes are not delayed.
 
-## The connections as built
+## The connections in 0.3.0
+
+[Datagram links](datagram-links.md) have since replaced the three copies.
 
 A node connects to its shard group, and to the shards that its plans cross. Replication, votes between shards and catch-up have separate
 connections with bounded queues. A full queue drops messages, and the protocols send them again.

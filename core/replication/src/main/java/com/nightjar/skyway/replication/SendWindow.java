@@ -106,14 +106,11 @@ final class SendWindow {
 
   /**
    * Records that a frame has left out entries because the window was full. A window that shows only
-   * earlier traffic is lifted instead, so that a new relay does not count as congested.
+   * earlier traffic soon grows, so it is no congestion: the peer would drop a new relay.
    */
   void recordFullWindow(long nowMicros) {
     if (isSaturated(nowMicros)) {
       fullAtMicros = nowMicros;
-    } else {
-      windowBytes = UNLIMITED_BYTES;
-      queuedAtMicros = Timing.DISTANT_PAST_MICROS;
     }
   }
 

@@ -121,7 +121,12 @@ final class DatagramSession {
   }
 
   void checkPath(long nowMicros) {
-    if (remoteAddress != null) {
+    if (endpoint.getQuicCarrier() instanceof QuicCarrier quic) {
+      if (remoteAddress != null) {
+        quic.openConnection(this, remoteAddress);
+      }
+      validator.checkPath(nowMicros);
+    } else if (remoteAddress != null) {
       validator.checkPath(nowMicros);
     }
     if (validator.getMaxPacketBytes() > 0) {
@@ -149,7 +154,9 @@ final class DatagramSession {
 
   /** Two copies form a batch, which the kernel never fragments and some devices cannot send. */
   private void sendProbe(ByteBuffer packet) {
-    if (endpoint.getSocket() instanceof UdpSocket socket) {
+    if (endpoint.getQuicCarrier() != null) {
+      writeDatagram(packet);
+    } else if (endpoint.getSocket() instanceof UdpSocket socket) {
       socket.closeBatch();
       writeDatagram(packet);
       writeDatagram(packet);
@@ -158,7 +165,9 @@ final class DatagramSession {
   }
 
   private void writeDatagram(ByteBuffer packet) {
-    if (remoteAddress != null && endpoint.getSocket() instanceof UdpSocket socket) {
+    if (endpoint.getQuicCarrier() instanceof QuicCarrier quic) {
+      quic.writePacket(this, codec.getRemoteConnectionId(), packet);
+    } else if (remoteAddress != null && endpoint.getSocket() instanceof UdpSocket socket) {
       ByteBuffer datagram = codec.encodeDatagram(packet);
       context.getCounter(TransportCounter.SENT_BYTES).add(datagram.remaining());
       socket.writeDatagram(remoteAddress, datagram);

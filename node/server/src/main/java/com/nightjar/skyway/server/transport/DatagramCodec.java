@@ -29,10 +29,6 @@ final class DatagramCodec {
     this.protection = protection;
   }
 
-  long getRemoteConnectionId() {
-    return remoteConnectionId;
-  }
-
   static boolean isValidLength(int datagramBytes) {
     return datagramBytes > OVERHEAD_BYTES && datagramBytes <= MAX_DATAGRAM_BYTES;
   }

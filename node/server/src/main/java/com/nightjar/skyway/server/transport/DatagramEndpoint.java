@@ -29,7 +29,6 @@ final class DatagramEndpoint implements UdpSocket.Receiver {
   private final AtomicInteger handoffCount = new AtomicInteger();
   private final Runnable flushTask = this::flushSessions;
   private @Nullable UdpSocket socket;
-  private @Nullable QuicCarrier quic;
   private @Nullable UdpSocket receivingSocket;
   private @Nullable Future<?> checks;
   private long nextBindMicros = Long.MIN_VALUE;
@@ -52,10 +51,6 @@ final class DatagramEndpoint implements UdpSocket.Receiver {
   /** Returns null while the port is not bound. */
   @Nullable UdpSocket getSocket() {
     return socket;
-  }
-
-  @Nullable QuicCarrier getQuicCarrier() {
-    return quic;
   }
 
   void addSession(DatagramSession session) {
@@ -129,7 +124,6 @@ final class DatagramEndpoint implements UdpSocket.Receiver {
   private void checkSessions() {
     long nowMicros = getNowMicros();
     if (socket == null
-        && quic == null
         && nowMicros >= nextBindMicros
         && context.getSessionRegistry().getLocalAddress() instanceof InetSocketAddress address) {
       nextBindMicros = nowMicros + BIND_INTERVAL_MICROS;
@@ -143,10 +137,6 @@ final class DatagramEndpoint implements UdpSocket.Receiver {
   }
 
   private void bindSocket(InetSocketAddress address) {
-    if (QuicCarrier.IS_ENABLED && context.isSecure()) {
-      quic = new QuicCarrier(context, this, eventLoop, address);
-      return;
-    }
     UdpSocket unbound = new UdpSocket(eventLoop, address, this);
     unbound
         .getBinding()
@@ -172,9 +162,6 @@ final class DatagramEndpoint implements UdpSocket.Receiver {
     boolean isPacing = false;
     for (DatagramSession session : sessions) {
       isPacing |= session.sendPackets(nowMicros);
-    }
-    if (quic != null) {
-      quic.flushPackets();
     }
     if (socket != null) {
       socket.flushDatagrams();

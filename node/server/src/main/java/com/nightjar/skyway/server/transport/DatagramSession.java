@@ -121,12 +121,7 @@ final class DatagramSession {
   }
 
   void checkPath(long nowMicros) {
-    if (endpoint.getQuicCarrier() instanceof QuicCarrier quic) {
-      if (remoteAddress != null) {
-        quic.openConnection(this, remoteAddress);
-      }
-      validator.checkPath(nowMicros);
-    } else if (remoteAddress != null) {
+    if (remoteAddress != null) {
       validator.checkPath(nowMicros);
     }
     if (validator.getMaxPacketBytes() > 0) {
@@ -154,9 +149,7 @@ final class DatagramSession {
 
   /** Two copies form a batch, which the kernel never fragments and some devices cannot send. */
   private void sendProbe(ByteBuffer packet) {
-    if (endpoint.getQuicCarrier() != null) {
-      writeDatagram(packet);
-    } else if (endpoint.getSocket() instanceof UdpSocket socket) {
+    if (endpoint.getSocket() instanceof UdpSocket socket) {
       socket.closeBatch();
       writeDatagram(packet);
       writeDatagram(packet);
@@ -165,9 +158,7 @@ final class DatagramSession {
   }
 
   private void writeDatagram(ByteBuffer packet) {
-    if (endpoint.getQuicCarrier() instanceof QuicCarrier quic) {
-      quic.writePacket(this, codec.getRemoteConnectionId(), packet);
-    } else if (remoteAddress != null && endpoint.getSocket() instanceof UdpSocket socket) {
+    if (remoteAddress != null && endpoint.getSocket() instanceof UdpSocket socket) {
       ByteBuffer datagram = codec.encodeDatagram(packet);
       context.getCounter(TransportCounter.SENT_BYTES).add(datagram.remaining());
       socket.writeDatagram(remoteAddress, datagram);

@@ -6,7 +6,6 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -26,17 +25,10 @@ public final class PeerTls {
   /** Only the JDK's provider exports the keying material for a {@link DatagramSession}. */
   private final Contexts liveContexts;
 
-  private final List<File> pemFiles;
-
   /** Loads PEM files. */
   public PeerTls(Path caCertificate, Path nodeCertificate, Path nodeKey) throws IOException {
-    pemFiles = List.of(caCertificate.toFile(), nodeCertificate.toFile(), nodeKey.toFile());
     nativeContexts = loadContexts(SslProvider.OPENSSL, caCertificate, nodeCertificate, nodeKey);
     liveContexts = loadContexts(SslProvider.JDK, caCertificate, nodeCertificate, nodeKey);
-  }
-
-  List<File> getPemFiles() {
-    return pemFiles;
   }
 
   private static Contexts loadContexts(

@@ -36,7 +36,7 @@ These histories were not checked. Cells are the p99 in ms; every plan of these p
 | the same at 2% | 4.07; 3.58; 3.74 | 6.59; 6.74; 6.60 | |
 | CPU seconds that the host withheld | 37; 2; 1 | 48; 14; 1 | |
 
-QUIC nearly doubles the protocol thread's CPU time, so UDP stays. The QUIC carrier is in commit QUIC_COMMIT.
+QUIC nearly doubles the protocol thread's CPU time, so UDP stays. The QUIC carrier is in the commit "Add an experimental carrier on QUIC datagrams".
 With loss, the busiest node sent at most 1.3 times its loss-free bytes, which are 1.09 times the payload in simulation. All nodes together sent 1.8 times, because a small frame also gets a repair packet.
 
 Against TCP without loss, twelve nodes at 3,000 operations/s filled eleven busy cores. Their protocol threads took 1.52, 1.29 and 1.33 cores against 1.41, 1.49 and 1.46, and the p99 was 417, 141 and 197 ms against 1,279, 210 and 95.
@@ -62,3 +62,4 @@ The run at 40,000 was not repeated.
 - **Bursts miss by up to 3 ms.** They followed single losses, which lower the measured run length for 16,384 packets. A simulation of 3 s with bursts alone gave 102 ms against 88.
 - AES-GCM takes 1.5 µs for a packet once C2 has compiled it, and 63 µs under C1, hence `DatagramWarmUp`. A node with one processor never runs C2; its cost was not measured. The JDK's cipher also allocates for each packet.
 - A receiver accepts only the next epoch, so 2²³ unanswered probes, or 80 days of blocked UDP, leave a connection on TCP until it is reopened.
+- A replication frame still has its own CRC. Without those four bytes, a member that rejoins over congested links in `NarrowLinkTest` saw a lag of 1.54 s, above the limit of 1.5 s. That case has no margin, and the cause is open.

@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
 
-/** The wire format of a {@link Frame}: a version and big-endian fields. Links protect its bytes. */
+/** The wire format of a {@link Frame}: a version, big-endian fields and a CRC-32C. */
 final class FrameCodec {
   static final int MAX_FRAME_BYTES = 8 << 20;
 
@@ -21,7 +21,7 @@ final class FrameCodec {
   private final int memberCount;
   private final FieldCodec fields;
   private final ReportCodec reports;
-  
+  private final CRC32C checksum = new CRC32C();
   private ByteBuffer output = ByteBuffer.allocate(2 * MAX_FIXED_BYTES);
 
   FrameCodec(int memberCount) {
@@ -57,7 +57,7 @@ final class FrameCodec {
     for (BaseOffer offer : frame.offers()) {
       FieldCodec.writeBase(output.put((byte) offer.stream()), offer.base());
     }
-    return output.flip();
+    return output.putInt(computeChecksum(output.slice(0, output.position()))).flip();
   }
 
   /** Decodes a whole frame, allocating in proportion to its size, or throws. */
@@ -65,17 +65,23 @@ final class FrameCodec {
     FieldCodec.requireRange("frame length", frame.remaining(), Long.BYTES, MAX_FRAME_BYTES);
     ByteBuffer input = frame.slice();
     FieldCodec.requireRange("frame version", input.get(0), VERSION, VERSION);
-    
+    int bodyLength = input.limit() - Integer.BYTES;
+    int expected = computeChecksum(input.slice(0, bodyLength));
+    FieldCodec.requireRange("frame checksum", input.getInt(bodyLength), expected, expected);
     try {
-      Frame decoded = readFrame(input.position(1));
+      Frame decoded = readFrame(input.limit(bodyLength).position(1));
       FieldCodec.requireRange("trailing byte count", input.remaining(), 0, 0);
       return decoded;
     } catch (BufferUnderflowException e) {
-      throw new MalformedDataException("frame of " + input.limit() + " bytes ends in a field", e);
+      throw new MalformedDataException("frame of " + bodyLength + " bytes ends in a field", e);
     }
   }
 
-  
+  private int computeChecksum(ByteBuffer body) {
+    checksum.reset();
+    checksum.update(body);
+    return (int) checksum.getValue();
+  }
 
   private void writeClocks(ClockSample clocks) {
     output.putLong(clocks.monotonicMicros());

@@ -24,19 +24,20 @@ class FrameCodecTest {
   }
 
   @Test
-  void rejectsEveryTruncation() {
+  void rejectsEveryChangedByteAndEveryTruncation() {
     byte[] bytes = encodeBytes();
     for (int index = 0; index < bytes.length; index++) {
-      
+      ByteBuffer changed = ByteBuffer.wrap(bytes.clone()).put(index, (byte) (bytes[index] ^ 4));
       ByteBuffer truncated = ByteBuffer.wrap(bytes, 0, index);
-      
+      assertThatThrownBy(() -> codec.decodeFrame(changed))
+          .isInstanceOf(MalformedDataException.class);
       assertThatThrownBy(() -> codec.decodeFrame(truncated))
           .isInstanceOf(MalformedDataException.class);
     }
   }
 
   @Test
-  void throwsOnlyMalformedDataExceptionForGarbage() {
+  void throwsOnlyMalformedDataExceptionForGarbageWithValidChecksum() {
     SplittableRandom random = new SplittableRandom(1);
     byte[] original = encodeBytes();
     int rejectedCount = 0;
@@ -44,10 +45,11 @@ class FrameCodecTest {
       byte[] bytes =
           Arrays.copyOf(original, original.length - random.nextInt(2) * random.nextInt(99));
       bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
-      
+      CRC32C checksum = new CRC32C();
+      checksum.update(bytes, 0, bytes.length - Integer.BYTES);
       try {
         codec.decodeFrame(
-            ByteBuffer.wrap(bytes));
+            ByteBuffer.wrap(bytes).putInt(bytes.length - Integer.BYTES, (int) checksum.getValue()));
       } catch (MalformedDataException e) {
         rejectedCount++;
       }

@@ -36,7 +36,7 @@ These histories were not checked. Cells are the p99 in ms; every plan of these p
 | the same at 2% | 4.07; 3.58; 3.74 | 6.59; 6.74; 6.60 | |
 | CPU seconds that the host withheld | 37; 2; 1 | 48; 14; 1 | |
 
-QUIC nearly doubles the protocol thread's CPU time, so UDP stays. The QUIC carrier is in the commit "Add an experimental carrier on QUIC datagrams".
+QUIC nearly doubles the protocol thread's CPU time, so UDP stays. The QUIC carrier is in commit 9f1ee20a.
 With loss, the busiest node sent at most 1.3 times its loss-free bytes, which are 1.09 times the payload in simulation. All nodes together sent 1.8 times, because a small frame also gets a repair packet.
 
 Against TCP without loss, twelve nodes at 3,000 operations/s filled eleven busy cores. Their protocol threads took 1.52, 1.29 and 1.33 cores against 1.41, 1.49 and 1.46, and the p99 was 417, 141 and 197 ms against 1,279, 210 and 95.

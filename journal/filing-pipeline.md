@@ -3,7 +3,7 @@
 ## Problem
 
 A request cost 88 µs at its receiver, of which about 55 lay between HTTP and the sequencer. The goal for that part was 20, and the roofline of the whole request is 10.
-Three classes checked a plan, and the authorization of its targets was written twice. **The CPU goal is not shown to be met**: the changes below save about 5 µs.
+Three classes checked a plan, and the authorization of its targets was written twice. **The CPU goal is missed**: that part takes at least 33 µs, and the changes below save 4 to 5.
 
 ## Structure
 
@@ -33,7 +33,7 @@ its current token was still the name. One difference is known: the limit of 1,00
 ## On a node
 
 Two secure regions, 51 ms apart, shared three cores with the generator. One received the rush at 8,000 operations/s over HTTP/2. Figures are for each operation over 18 s, under a sampling profiler.
-The runs alternated, no CPU time was stolen, and the outside checker passed each.
+The runs alternated, and the outside checker passed each. The host withheld 0.8 core in the third run of the new build, and nothing in the others.
 
 | | 8420a42c | with the scanner, and no stream in `FilingDeadline` |
 |---|---|---|

@@ -63,3 +63,18 @@ The run at 40,000 was not repeated.
 - AES-GCM takes 1.5 µs for a packet once C2 has compiled it, and 63 µs under C1, hence `DatagramWarmUp`. A node with one processor never runs C2; its cost was not measured. The JDK's cipher also allocates for each packet.
 - A receiver accepts only the next epoch, so 2²³ unanswered probes, or 80 days of blocked UDP, leave a connection on TCP until it is reopened.
 - A replication frame still has its own CRC. Without those four bytes, a member that rejoins over congested links in `NarrowLinkTest` saw a lag of 1.54 s, above the limit of 1.5 s. That case has no margin, and the cause is open.
+
+## Independent review
+
+A reading of the keys, nonces, replay window, key updates, memory limits, repair decoder and refusal reports found no defect.
+Unlike RFC 9147, a sender changes its key by record number, without an acknowledgement.
+
+Two runs of three secure regions on three shared cores, each with 33,000 mixed operations at 300/s, had no wrong answer:
+
+| fault | effect |
+|---|---|
+| UDP blocked on all links in mid-run | about 1 s of 503 answers, then a p99 of 62 ms on TCP |
+| UDP blocked into one region, or out of one link | a p99 of 77 to 90 ms for about 5 s |
+| MTU lowered to 1,300 | verdicts of up to 1.5 s for about 5 s, and a median 15 ms higher for 10 s more; the cause is not known |
+| 58,765 repeated, altered and truncated datagrams | no node exited |
+| 3% loss in bursts and 5% reordering, with kills, pauses, an empty disk and a restart of all | all nodes recovered |

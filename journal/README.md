@@ -78,6 +78,7 @@ The two `recovery-model-*.patch` files are separate changes to the C++ model of 
 | | [stored-identity](stored-identity.md) | How are foreign or missing files recognized? |
 | | [retention](retention.md) | When was a plan filed, and how are old plans archived? |
 | Interfaces | [http-api](http-api.md) | What does a request cost? |
+| | [http2-streams](http2-streams.md) | Which parts of HTTP/2 stay in the library? |
 | | [filing-pipeline](filing-pipeline.md) | What happens between a request and its proposal, and what do the other interfaces cost? |
 | | [safe-defaults](safe-defaults.md) | Which defaults leaked, and what replaces them? |
 | | [tls-cost](tls-cost.md) | What do TLS and tokens cost, and which TLS library is cheapest? |

@@ -38,6 +38,7 @@ Each run upgraded, rolled back, upgraded, finalized, and then returned an old an
 |---|---|---|---|---|---|
 | 3,000/s on 11 cores | 360,000 | 0 | 73 ms | 243 ms | stopped by a time limit |
 | 200/s on 3 cores; all nodes killed once pinned, and the old binary tried on each | 32,000 | 0 | 13 s | 15 s | passed |
+| the same, with datagram links | 32,000 | 0 | 17 s | 19 s | passed |
 
 ## What failed
 

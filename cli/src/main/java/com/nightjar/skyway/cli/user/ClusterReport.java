@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -145,11 +146,9 @@ record ClusterReport(int servingCount, boolean hasMajority, List<NodeReport> nod
   }
 
   private static Optional<String> describeTcpLinks(NodeReport node) {
-    if (node.status() == null) {
-      return Optional.empty();
-    }
     List<String> peers =
-        node.status().path("datagram_bytes_by_peer").properties().stream()
+        Optional.ofNullable(node.status()).stream()
+            .flatMap(status -> status.path("datagram_bytes_by_peer").properties().stream())
             .filter(entry -> entry.getValue().asInt() == 0)
             .map(Map.Entry::getKey)
             .toList();

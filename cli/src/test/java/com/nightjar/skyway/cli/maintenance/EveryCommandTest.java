@@ -303,7 +303,7 @@ class EveryCommandTest {
   private void maintainCluster(String finalDigest) {
     runOnCluster(0, "cluster status", "r0-0", "r1-0", "r2-0");
     runOnCluster(0, "cluster can-stop r0-0", "can be stopped");
-runOnCluster(0, "cluster finalize", "unchanged");
+    runOnCluster(0, "cluster finalize", "unchanged");
     runOnCluster(
         0,
         "archive --older-than-days=1 --directory=$/archive",

@@ -12,6 +12,7 @@ The two `recovery-model-*.patch` files are separate changes to the C++ model of 
 | | [cost-of-fixes](cost-of-fixes.md) | What did the bug fixes of 0.3.0 cost the rush? |
 | | [zone-priority](zone-priority.md) | How does a backlog stay out of local verdicts? |
 | | [thread-placement](thread-placement.md) | Why did threads wait while cores were idle, and why did runs collapse? |
+| | [few-wakeups](few-wakeups.md) | How do partitions share threads, and regions with slack their polls? |
 | | [api-threads](api-threads.md) | How many threads should serve the API at each load? |
 | | [marking-cycles](marking-cycles.md) | Why did the collector mark an almost empty heap? |
 | | [failure-latency](failure-latency.md) | What do clients see while nodes fail and rejoin? |

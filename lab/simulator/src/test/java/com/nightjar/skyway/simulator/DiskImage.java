@@ -51,7 +51,27 @@ record DiskImage(
     machine
         .getNodes()
         .forEach(node -> disks.put(node, node.getDisk().copyDurableState(cluster.getRandom())));
-    return new DiskImage(getNodeName(machine), createLayouts(cluster), disks);
+    boolean isOutcomeUnknown =
+        machine.getNodes().stream().anyMatch(node -> node.getGeneration().isDeleted());
+    return new DiskImage(
+        getNodeName(machine),
+        isOutcomeUnknown ? createChangingLayouts(cluster) : createLayouts(cluster),
+        disks);
+  }
+
+  /** Returns the layouts of a machine that has not received the outcome of the last change. */
+  private static ClusterLayouts createChangingLayouts(SimulatedCluster cluster) {
+    SimulatedGeneration successor = cluster.getGenerations().getLast();
+    SimulatedGeneration predecessor =
+        cluster.getGenerations().stream()
+            .filter(other -> other.getId().equals(successor.getIdentity().predecessorId()))
+            .findFirst()
+            .orElseThrow();
+    return new ClusterLayouts(
+        UUID.fromString(cluster.getGenerations().getFirst().getId()),
+        createLayout(cluster, predecessor),
+        createLayout(cluster, successor),
+        Set.of());
   }
 
   static String getNodeName(SimulatedMachine machine) {

@@ -17,6 +17,20 @@ Importing a country's file again doubled its closures, because the default start
 A schedule in its last week is imported as occurrences, so an unchanged file looked changed on that day. The comparison therefore expands the first 8 days to slots.
 The first version left the interim closure active after the replacement; the test that interrupts a run after each of its plans found that.
 
+## Concurrent runs
+
+Two runs with different files could open airspace that both close. A renames zone `a` to `b` and has added `b`; B, whose file has `a`, then reads both. A cancels `a` because `b` exists, and B cancels `b`
+because `a` exists. That is write skew: `replaces` checks only what a plan removes, and not what it relies on. Overlapping zones show it without any renaming.
+
+| option | assessment |
+|---|---|
+| A lock or a manifest plan for each source | Every removal would have to replace it, one after the other, and an abandoned lock needs a timeout |
+| Check again after the run | The airspace is open in between, and for good if the client stops |
+| **Remove a closure only under newer ones** | Chosen. Each zone that shares a cell with it must have a closure at a higher position, and is renewed otherwise. So nobody removes the newest closure of a triple that all files close |
+
+A run without removals pays nothing. The test interleaves two runs at every pair of steps, for five pairs of files.
+The listing now also raises the client's session. Before, a lagging node could have reported an equal plan as active that another client had cancelled. That was found by reading.
+
 ## Formats
 
 - **Flight restrictions** use the merged outline. Its circles have a vertex every 10°, and so lie up to 0.4% of the radius inside: 211 m at 30 NM. The cover adds that. Public parsers disagree on whether

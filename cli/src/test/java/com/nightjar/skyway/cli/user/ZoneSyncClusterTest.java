@@ -1,6 +1,8 @@
 package com.nightjar.skyway.cli.user;
 
+import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.nightjar.skyway.api.FeedEvent;
 import com.nightjar.skyway.cli.CommandResult;
@@ -15,6 +17,7 @@ import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanParts;
+import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Reservation;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -23,16 +26,22 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each test has its own operator. A zone's index selects its place. */
 class ZoneSyncClusterTest extends AbstractFlightClusterTest {
+  private static final int MAX_PLAN_COUNT = 4;
+
   @Test
   void addsReplacesAndCancelsOnlyWhatDiffersInItsSource() throws IOException {
     String first = formatFile(formatZone("a", 0), formatZone("b", 1), formatZone("c", 2));
@@ -78,6 +87,66 @@ class ZoneSyncClusterTest extends AbstractFlightClusterTest {
     assertThat(listClosedIndexes(operator)).containsOnly(0, 1, 2);
     assertThat(listActions(runSync(operator, file))).hasSize(6 - savedCount);
     assertThat(listClosedIndexes(operator)).containsExactly(0, 1, 2);
+  }
+
+  /**
+   * Both files close the same areas. The second run reads the closures and applies its changes at
+   * every pair of points between the first run's plans.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "renamed,   a0,       b0,       a0",
+    "exchanged, a0 b1,    a1 b0,    a0 b1",
+    "moved,     a0 b1,    a1 c0,    a0 b1",
+    "duplicate, a0 b0,    a0,       b0",
+    "shifted,   a0 b0 c1, a0 b1 c1, a1 b0 c1"
+  })
+  void concurrentRunsNeverOpenWhatBothFilesClose(
+      String name, String initial, String first, String second) throws IOException {
+    assertThat(listZoneIndexes(second)).hasSameElementsAs(listZoneIndexes(first));
+    for (int readCount = 0; readCount <= MAX_PLAN_COUNT; readCount++) {
+      for (int applyCount = readCount; applyCount <= MAX_PLAN_COUNT; applyCount++) {
+        String operator = "%s-%d-%d".formatted(name, readCount, applyCount);
+        runSync(operator, formatZones(initial));
+
+        assertThat(interleaveRuns(operator, first, second, readCount, applyCount))
+            .as("open indexes of %s", operator)
+            .isEmpty();
+
+        runSync(operator, formatZones(second));
+        assertThat(listClosedIndexes(operator)).isEqualTo(listZoneIndexes(second));
+        assertThat(listActions(runSync(operator, formatZones(second)))).isEmpty();
+      }
+    }
+  }
+
+  /** Returns the indexes of {@code first} that were open at any step. */
+  private Set<Integer> interleaveRuns(
+      String operator, String first, String second, int readCount, int applyCount)
+      throws IOException {
+    SkywayClient client = clients.getClient(operator);
+    List<Plan> secondZones = importZones(client, operator, formatZones(second));
+    AtomicReference<ZoneSync> secondRun = new AtomicReference<>();
+    AtomicInteger stepCount = new AtomicInteger();
+    Set<Integer> openIndexes = new ConcurrentSkipListSet<>();
+    Runnable runStep =
+        () -> {
+          int step = stepCount.getAndIncrement();
+          if (step == readCount) {
+            secondRun.set(new ZoneSync(client, operator, "ch", secondZones));
+          }
+          if (step == applyCount) {
+            catchThrowableOfType(
+                RequestException.class, () -> secondRun.get().applyChanges((_, _) -> {}));
+          }
+          List<Integer> closed = listClosedIndexes(operator);
+          listZoneIndexes(first).stream().filter(not(closed::contains)).forEach(openIndexes::add);
+        };
+    runSync(operator, formatZones(first), _ -> runStep.run(), "--source=ch");
+    do {
+      runStep.run();
+    } while (stepCount.get() <= applyCount);
+    return openIndexes;
   }
 
   @Test
@@ -202,6 +271,28 @@ class ZoneSyncClusterTest extends AbstractFlightClusterTest {
         .filter(listed -> !listed.plan().constraints().isEmpty())
         .map(listed -> Cells.H3.cellToLatLng(PlanParts.listCells(listed.plan()).getCell(0)))
         .map(location -> (int) Math.round(location.lng))
+        .sorted()
+        .toList();
+  }
+
+  private static List<Plan> importZones(SkywayClient client, String operator, String file)
+      throws IOException {
+    ImportOptions options = new ImportOptions(null, null, null, null, null, AreaRole.CLOSURE);
+    return new Importer(client.getAirspace(), options, client.readServiceTime())
+        .importZones(new ByteArrayInputStream(file.getBytes(StandardCharsets.UTF_8)), operator);
+  }
+
+  /** Each word of {@code zones} is a name of one letter and an index. */
+  private static String formatZones(String zones) {
+    return formatFile(
+        Stream.of(zones.split(" "))
+            .map(zone -> formatZone(zone.substring(0, 1), Integer.parseInt(zone.substring(1))))
+            .toArray(String[]::new));
+  }
+
+  private static List<Integer> listZoneIndexes(String zones) {
+    return Stream.of(zones.split(" "))
+        .map(zone -> Integer.valueOf(zone.substring(1)))
         .sorted()
         .toList();
   }

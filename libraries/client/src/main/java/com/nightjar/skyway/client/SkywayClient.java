@@ -391,17 +391,23 @@ public final class SkywayClient implements AutoCloseable {
         ViolationsAnswer.class);
   }
 
-  /** Returns one page of an operator's admitted plans that are not replaced, of any date. */
+  /**
+   * Returns one page of an operator's admitted plans that are not replaced, of any date. The
+   * session then covers the page, so no node takes a plan that it omits for an active one.
+   */
   public ListingAnswer listUnreplacedPlans(String operator, @Nullable String after) {
-    return readJson(
-        caller.createReadTarget(
-            "/v1/plans?active=true&include=plan&retained=true",
-            Consistency.LATEST,
-            "operator",
-            operator,
-            "after",
-            after),
-        ListingAnswer.class);
+    ListingAnswer page =
+        readJson(
+            caller.createReadTarget(
+                "/v1/plans?active=true&include=plan&retained=true",
+                Consistency.LATEST,
+                "operator",
+                operator,
+                "after",
+                after),
+            ListingAnswer.class);
+    session.observePosition(page.appliedSet().through(), layout);
+    return page;
   }
 
   /** Reads the airspace of one version of the configuration. Version 0 has no change. */

@@ -27,7 +27,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
@@ -38,8 +37,10 @@ import org.jspecify.annotations.Nullable;
  * Makes the active closures of one source equal to a list of zones. A closure belongs to the source
  * by the prefix of its reference, so the cluster holds all state, and a run can be repeated.
  *
- * <p>Airspace that is closed both before and after a run is never open during it. Every failure is
- * a {@link RequestException}.
+ * <p>Airspace that is closed both before and after a run is never open during it, and concurrent
+ * runs never open what all their lists close. A run removes a closure only after each zone that
+ * shares a cell with it has a closure at a higher position. So no run removes the newest closure of
+ * such airspace. Every failure is a {@link RequestException}.
  */
 public final class ZoneSync {
   private static final Pattern SOURCE_NAME = Pattern.compile("[A-Za-z0-9._-]{1,32}");
@@ -52,20 +53,28 @@ public final class ZoneSync {
   public enum Action {
     ADD,
     REPLACE,
+    /** Files an unchanged zone again, because a newer closure that overlaps it is removed. */
+    RENEW,
     CANCEL
   }
 
+  /** One difference between the zones and the active closures, and the plan that removes it. */
+  public record Change(Action action, Plan plan) {}
+
   /**
-   * One difference between the zones and the active closures.
+   * A reference of the source, with its active closures.
    *
-   * @param plan the plan that removes the difference
-   * @param isClosed whether one of that plan's targets already has its freezes
+   * @param plan the freezes of the zone, of which a removed zone has none
+   * @param equal the closures with the effect of {@code plan}
+   * @param outdated the other closures
    */
-  public record Change(Action action, Plan plan, boolean isClosed) {
-    private Change addTarget(@Nullable PlanId id) {
-      List<PlanId> targets =
-          Stream.concat(plan.replaces().stream(), Stream.ofNullable(id)).toList();
-      return new Change(action, plan.withEffects(List.of(), plan.constraints(), targets), isClosed);
+  private record Zone(Plan plan, List<ListedPlan> equal, List<ListedPlan> outdated) {
+    boolean isRemoved() {
+      return plan.constraints().isEmpty();
+    }
+
+    Change createChange(Action action, Stream<PlanId> targets) {
+      return new Change(action, plan.withEffects(List.of(), plan.constraints(), targets.toList()));
     }
   }
 
@@ -73,7 +82,8 @@ public final class ZoneSync {
   private final Airspace airspace;
   private final long startSlot;
   private final Map<String, List<ListedPlan>> activeByReference = new LinkedHashMap<>();
-  private final List<Change> changes = new ArrayList<>();
+  private final List<Zone> sourceZones = new ArrayList<>();
+  private final Map<Long, List<ListedPlan>> outdatedByCell = new HashMap<>();
 
   /**
    * Reads the source's closures and compares them with {@code zones}. Nothing is saved.
@@ -101,69 +111,84 @@ public final class ZoneSync {
       for (int number = 2; !references.add(reference); number++) {
         reference = createReference(prefix, "#" + number + " " + zone.reference());
       }
-      compareZone(createPlan(operator, reference, zone.constraints()));
+      Plan plan = createPlan(operator, reference, zone.constraints());
+      PlanValidator.validatePlan(plan, airspace);
+      addZone(plan);
     }
     for (String reference : activeByReference.keySet()) {
       if (!references.contains(reference)) {
-        changes.add(
-            new Change(
-                Action.CANCEL, createPlan(operator, reference, List.of()), /* isClosed= */ true));
+        addZone(createPlan(operator, reference, List.of()));
       }
     }
   }
 
   public List<Change> listChanges() {
-    return List.copyOf(changes);
+    return sourceZones.stream().flatMap(zone -> Stream.ofNullable(findChange(zone))).toList();
   }
 
   public List<Change> listChanges(Action action) {
-    return changes.stream().filter(change -> change.action() == action).toList();
+    return listChanges().stream().filter(change -> change.action() == action).toList();
   }
 
   /** Applies every change. {@code onSaved} gets each plan that is admitted, on this thread. */
   public void applyChanges(BiConsumer<Change, SubmitAnswer> onSaved) {
-    // A replacement is atomic only for its own zone, so one that takes over the cells of another is
-    // first closed beside its old version.
-    Map<Long, String> ownerByCell = new HashMap<>();
-    List<Change> replacements = listChanges(Action.REPLACE);
-    for (Change change : replacements) {
-      for (ListedPlan target : listActivePlans(change.plan().reference())) {
-        PlanParts.listCells(Objects.requireNonNull(target.plan())).stream()
-            .forEach(cell -> ownerByCell.merge(cell, target.reference(), (_, _) -> ""));
-      }
-    }
-    Predicate<Plan> takesOverCells =
-        plan ->
-            PlanParts.listCells(plan).stream()
-                .mapToObj(ownerByCell::get)
-                .anyMatch(owner -> owner != null && !owner.equals(plan.reference()));
-    Map<String, PlanId> addedIdByReference = new HashMap<>();
-    closeZones(
-        plan -> plan.replaces().isEmpty() || takesOverCells.test(plan),
-        onSaved.andThen(
-            (change, answer) -> addedIdByReference.put(change.plan().reference(), answer.id())));
+    Map<String, PlanId> newIdByReference = new HashMap<>();
     submitChanges(
-        replacements.stream()
-            .map(change -> change.addTarget(addedIdByReference.get(change.plan().reference())))
-            .toList(),
+        sourceZones.stream()
+            .filter(this::needsNewerClosure)
+            .map(zone ->
+                zone.createChange(
+                    zone.equal().isEmpty() ? Action.ADD : Action.RENEW, streamIds(zone.equal()))),
+        onSaved.andThen(
+            (change, answer) -> newIdByReference.put(change.plan().reference(), answer.id())));
+    submitChanges(
+        sourceZones.stream()
+            .filter(zone -> !zone.isRemoved() && !zone.outdated().isEmpty())
+            .map(zone ->
+                zone.createChange(
+                    Action.REPLACE,
+                    Stream.concat(
+                        streamIds(zone.outdated()),
+                        newIdByReference.get(zone.plan().reference()) instanceof PlanId id
+                            ? Stream.of(id)
+                            : streamIds(zone.equal())))),
         onSaved);
-    submitChanges(listChanges(Action.CANCEL), onSaved);
+    submitChanges(listChanges(Action.CANCEL).stream(), onSaved);
   }
 
   /** Closes the new and changed zones beside the active closures, and so reopens nothing. */
   public void closeZones(BiConsumer<Change, SubmitAnswer> onSaved) {
-    closeZones(_ -> true, onSaved);
+    submitChanges(
+        sourceZones.stream()
+            .filter(zone -> !zone.isRemoved() && zone.equal().isEmpty())
+            .map(zone -> zone.createChange(Action.ADD, Stream.empty())),
+        onSaved);
   }
 
-  private void closeZones(Predicate<Plan> filter, BiConsumer<Change, SubmitAnswer> onSaved) {
-    submitChanges(
-        changes.stream()
-            .filter(change -> !change.isClosed() && filter.test(change.plan()))
-            .map(change ->
-                change.plan().withEffects(List.of(), change.plan().constraints(), List.of()))
-            .map(plan -> new Change(Action.ADD, plan, /* isClosed= */ false))
-            .toList(),
-        onSaved);
+  private @Nullable Change findChange(Zone zone) {
+    Stream<PlanId> targets = Stream.concat(streamIds(zone.equal()), streamIds(zone.outdated()));
+    if (!zone.outdated().isEmpty()) {
+      return zone.createChange(zone.isRemoved() ? Action.CANCEL : Action.REPLACE, targets);
+    }
+    return needsNewerClosure(zone)
+        ? zone.createChange(zone.equal().isEmpty() ? Action.ADD : Action.RENEW, targets)
+        : null;
+  }
+
+  /** Returns whether {@code zone} needs a plan before any outdated closure is removed. */
+  private boolean needsNewerClosure(Zone zone) {
+    if (zone.outdated().isEmpty() && zone.equal().size() != 1) {
+      return true;
+    }
+    // The zone's own replacement is atomic, so only other zones' closures count.
+    String position = zone.equal().isEmpty() ? "" : zone.equal().getLast().position();
+    return !outdatedByCell.isEmpty()
+        && PlanParts.listCells(zone.plan()).stream()
+            .mapToObj(cell -> outdatedByCell.getOrDefault(cell, List.of()))
+            .flatMap(List::stream)
+            .anyMatch(other ->
+                other.position().compareTo(position) > 0
+                    && !other.reference().equals(zone.plan().reference()));
   }
 
   private void readActiveClosures(String operator, String prefix) {
@@ -182,15 +207,20 @@ public final class ZoneSync {
     } while (after != null);
   }
 
-  private void compareZone(Plan plan) {
-    PlanValidator.validatePlan(plan, airspace);
-    List<ListedPlan> active = listActivePlans(plan.reference());
-    boolean isClosed =
-        active.stream()
-            .anyMatch(other -> hasSameEffect(plan, Objects.requireNonNull(other.plan())));
-    if (!isClosed || active.size() > 1) {
-      changes.add(new Change(active.isEmpty() ? Action.ADD : Action.REPLACE, plan, isClosed));
+  private void addZone(Plan plan) {
+    Zone zone = new Zone(plan, new ArrayList<>(), new ArrayList<>());
+    for (ListedPlan listed : activeByReference.getOrDefault(plan.reference(), List.of())) {
+      Plan closure = Objects.requireNonNull(listed.plan());
+      if (!zone.isRemoved() && hasSameEffect(plan, closure)) {
+        zone.equal().add(listed);
+      } else {
+        zone.outdated().add(listed);
+        PlanParts.listCells(closure).stream()
+            .forEach(
+                cell -> outdatedByCell.computeIfAbsent(cell, _ -> new ArrayList<>(1)).add(listed));
+      }
     }
+    sourceZones.add(zone);
   }
 
   private boolean hasSameEffect(Plan first, Plan second) {
@@ -222,8 +252,8 @@ public final class ZoneSync {
     return slotsByFreeze;
   }
 
-  private void submitChanges(List<Change> selected, BiConsumer<Change, SubmitAnswer> onSaved) {
-    selected.stream()
+  private void submitChanges(Stream<Change> selected, BiConsumer<Change, SubmitAnswer> onSaved) {
+    selected
         .gather(
             Gatherers.mapConcurrent(
                 CONCURRENCY, change -> Map.entry(change, submitPlan(change.plan()))))
@@ -251,14 +281,12 @@ public final class ZoneSync {
     }
   }
 
-  /** Returns the plan that replaces the active ones with {@code reference}. */
-  private Plan createPlan(String operator, String reference, List<Constraint> freezes) {
-    List<PlanId> targets = listActivePlans(reference).stream().map(ListedPlan::id).toList();
-    return new Plan(operator, reference, 1, Noise.UNSTATED, false, List.of(), freezes, targets);
+  private static Plan createPlan(String operator, String reference, List<Constraint> freezes) {
+    return new Plan(operator, reference, 1, Noise.UNSTATED, false, List.of(), freezes, List.of());
   }
 
-  private List<ListedPlan> listActivePlans(String reference) {
-    return activeByReference.getOrDefault(reference, List.of());
+  private static Stream<PlanId> streamIds(List<ListedPlan> closures) {
+    return closures.stream().map(ListedPlan::id);
   }
 
   private static boolean isClosure(Plan plan) {

@@ -1,11 +1,13 @@
 """The plan that a request of POST /v1/plans/{id}/amend gives, by docs/flights.md. It shares no code with the nodes."""
 
+import itertools
 import math
 from dataclasses import dataclass
 from datetime import datetime
 from typing import Any
 
 from airspace import SLOT_SECONDS, format_time, parse_slot
+from cells import list_representatives
 from serial_rule import CLEARANCE_LEAD_SECONDS
 
 Record = dict[str, Any]
@@ -81,6 +83,24 @@ class Version:
         content = self.content | {"reservations": transform_route(route, start=slot_start), "replaces": [version_id]}
         content["reference"] = request.get("reference", content["reference"])
         return Version(content, route, is_in_air, may_be_in_air)
+
+    def has_passed_take_off(self, now_seconds: float) -> bool:
+        """Returns whether the last leg whose valid_from has passed has released a cell and layer."""
+        end_by_key: dict[tuple[str, int], float] = {}
+        released_seconds, end_slot = math.inf, -1
+        for reservation in sorted(self.route, key=lambda item: parse_seconds(item["start"])):
+            start, end = parse_seconds(reservation["start"]), parse_seconds(reservation["end"])
+            if start // SLOT_SECONDS > end_slot:
+                if start - CLEARANCE_LEAD_SECONDS >= now_seconds:
+                    break
+                end_by_key, released_seconds = {}, math.inf
+            end_slot = max(end_slot, math.ceil(end / SLOT_SECONDS))
+            for key in itertools.product(list_representatives(reservation["cells"]), reservation["layers"]):
+                previous_end = end_by_key.get(key, end)
+                if start - previous_end >= SLOT_SECONDS:
+                    released_seconds = min(released_seconds, previous_end)
+                end_by_key[key] = max(previous_end, end)
+        return min([released_seconds, *end_by_key.values()]) <= now_seconds
 
     def is_late_request(self, request: Record, now_seconds: float) -> bool:
         """Returns whether a shift or diversion was decided before this version's valid_from, which has passed."""

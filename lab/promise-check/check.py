@@ -293,7 +293,9 @@ class Checker:
         is_closed = any(layer in plan.layers[cell, slot] for cell, slot, layer in closed)
         if is_closed and not plan.is_emergency:
             return "closed"
-        return "too_early" if self.get_wall_seconds(time) <= plan.clearance_seconds else None
+        if self.get_wall_seconds(time) <= plan.clearance_seconds:
+            return "too_early"
+        return "take_off_passed" if self.versions[plan_id].has_passed_take_off(self.get_wall_seconds(time)) else None
 
     def check_area_reads(self):
         for event in self.list_answered("occupancy"):

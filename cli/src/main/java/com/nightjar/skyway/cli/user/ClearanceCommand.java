@@ -48,6 +48,8 @@ public final class ClearanceCommand implements Callable<Integer> {
             : "DENIED   %s  %s".formatted(answer.id(), denial.name().toLowerCase(Locale.ROOT)));
     if (denial == ClearanceAnswer.Denial.TOO_EARLY) {
       lines.add("  ask again after " + answer.validFrom());
+    } else if (denial == ClearanceAnswer.Denial.TAKE_OFF_PASSED) {
+      lines.add("  if the aircraft is on the ground, delay the flight with 'skyway amend'");
     } else if (denial == ClearanceAnswer.Denial.UNMERGED_PART) {
       lines.add("  the administrator must first run 'skyway merge-parts'");
     }

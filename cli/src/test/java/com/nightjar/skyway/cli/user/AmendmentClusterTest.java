@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.nightjar.skyway.api.AlternativesAnswer;
+import com.nightjar.skyway.api.ClearanceAnswer.Denial;
 import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.cli.CommandResult;
@@ -16,6 +17,7 @@ import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.FreezeExit;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanAnnotations;
 import com.nightjar.skyway.model.PlanId;
@@ -280,6 +282,72 @@ class AmendmentClusterTest extends AbstractFlightClusterTest {
     assertThatThrownBy(() -> client.checkPlan(prepared)).hasMessageContaining("which has passed");
     assertThatThrownBy(() -> client.submitPlan(prepared)).hasMessageContaining("which has passed");
     assertThat(client.readPlan(id).active()).isTrue();
+  }
+
+  @Test
+  void lateFlightIsNotClearedByOmittingItsFrozenTakeOff() {
+    Plan flight = createRoute(61, -300, 20);
+    SkywayClient client = clients.getClient(flight.operator());
+    PlanId id = client.submitPlan(flight).id();
+    submitFreeze(flight, flight.reservations().getFirst().cells());
+
+    SubmitAnswer delayed = client.amendPlan(id, AmendRequest.ofShift(client.readServiceTime(), 60));
+
+    assertThat(delayed.active()).isTrue();
+    assertThat(client.confirmClearance(delayed.id()).denial()).isEqualTo(Denial.TAKE_OFF_PASSED);
+    AmendRequest newTakeOff = AmendRequest.ofShift(client.readServiceTime(), 600);
+    assertThat(client.amendPlan(delayed.id(), newTakeOff).conflict().rule()).isEqualTo(Rule.FREEZE);
+  }
+
+  @Test
+  void lateFlightIsClearedOnlyOnceItReservesItsTakeOffAgain() {
+    Plan flight = createRoute(62, -300, 20);
+    SkywayClient client = clients.getClient(flight.operator());
+    PlanId id = client.submitPlan(flight).id();
+    assertThat(client.confirmClearance(id).denial()).isEqualTo(Denial.TAKE_OFF_PASSED);
+
+    Instant now = client.readServiceTime();
+    long lateSeconds = now.getEpochSecond() - flight.findFlightWindow().getStartSeconds();
+    PlanId delayedId = client.amendPlan(id, AmendRequest.ofShift(now, lateSeconds + 20)).id();
+    assertThat(client.confirmClearance(delayedId).cleared()).isTrue();
+
+    PlanId laterId =
+        client.amendPlan(delayedId, AmendRequest.ofShift(client.readServiceTime(), 600)).id();
+    assertThat(client.confirmClearance(laterId).denial()).isEqualTo(Denial.TOO_EARLY);
+    assertThat(client.readPlan(laterId).plan().reservations()).hasSize(20);
+  }
+
+  @Test
+  void exitWithDelayBeyondTimeFlownClearsNoTakeOffUnderFreeze() {
+    Plan survey = createSurvey(63, -60);
+    SkywayClient client = clients.getClient(survey.operator());
+    PlanId id = client.submitPlan(survey).id();
+    Reservation area = survey.reservations().getFirst();
+    submitFreeze(survey, area.cells());
+    Instant now = client.readServiceTime();
+    FreezeExit exit =
+        new FreezeExit(
+            area.cells().getCell(0),
+            Long.numberOfTrailingZeros(area.layerMask()),
+            now.getEpochSecond() * Window.NANOS_PER_SECOND);
+    long lateSeconds = now.getEpochSecond() - area.window().getStartSeconds();
+    PlanId shortenedId =
+        client.amendPlan(id, AmendRequest.ofRelease(now, now.plusSeconds(120))).id();
+
+    SubmitAnswer delayed =
+        client.amendPlan(
+            shortenedId, new AmendRequest(now, new AmendRequest.Shift(lateSeconds + 20), exit, null));
+
+    assertThat(delayed.active()).isTrue();
+    assertThat(client.confirmClearance(delayed.id()).denial()).isEqualTo(Denial.CLOSED);
+  }
+
+  /** Freezes {@code cells} from now on, for longer than any delay of {@code flight}. */
+  private void submitFreeze(Plan flight, CellSet cells) {
+    long nowSeconds = authority.readServiceTime().getEpochSecond();
+    Constraint freeze = new Constraint.Freeze(Window.ofSeconds(nowSeconds, nowSeconds + 7200), cells);
+    Plan closure = flight.withReference("freeze").withEffects(List.of(), List.of(freeze), List.of());
+    assertThat(clients.submitPlan(closure).active()).isTrue();
   }
 
   @Test

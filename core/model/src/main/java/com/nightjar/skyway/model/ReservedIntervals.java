@@ -6,6 +6,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
@@ -83,6 +84,13 @@ public final class ReservedIntervals {
         .map(entry ->
             new Reservation(CellSet.of(entry.getValue().build().toArray()), entry.getKey(), window))
         .toList();
+  }
+
+  /** Returns when {@code reservations} first release a cell and layer. */
+  static long findFirstEndNanos(List<Reservation> reservations, Airspace airspace) {
+    LongSummaryStatistics ends = new LongSummaryStatistics();
+    visitIntervals(reservations, airspace, (_, _, window) -> ends.accept(window.endNanos()));
+    return ends.getMin();
   }
 
   /** Returns the first slot in which {@code reservations} have a triple that {@code held} lack. */

@@ -5,7 +5,6 @@ import java.time.temporal.ChronoUnit;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -171,13 +170,10 @@ public final class StatedProgress {
 
   /** Returns when the route first releases a cell and layer, so that no take-off can follow it. */
   private long findFirstReleaseNanos() {
-    LongSummaryStatistics ends = new LongSummaryStatistics();
-    ReservedIntervals.visitIntervals(
+    return ReservedIntervals.findFirstEndNanos(
         Amendments.clipReservations(
             route, new Window(startNanos, changes.getOverlapEndNanos(startNanos))),
-        airspace,
-        (_, _, window) -> ends.accept(window.endNanos()));
-    return ends.getMin();
+        airspace);
   }
 
   private Window getSlot(long timeNanos) {

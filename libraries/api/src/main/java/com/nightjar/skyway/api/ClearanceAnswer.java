@@ -32,7 +32,9 @@ public record ClearanceAnswer(
     UNMERGED_PART,
     CLOSED,
     /** Only {@code validFrom} has not passed. */
-    TOO_EARLY
+    TOO_EARLY,
+    /** No other denial applies, but the flight no longer holds the beginning of its route. */
+    TAKE_OFF_PASSED
   }
 
   public ClearanceAnswer withoutClosures() {

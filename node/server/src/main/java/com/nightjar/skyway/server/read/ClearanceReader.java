@@ -16,6 +16,7 @@ import com.nightjar.skyway.model.PlanParts;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Status;
+import com.nightjar.skyway.model.TakeOffs;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadBound;
@@ -107,9 +108,11 @@ public final class ClearanceReader {
             : Positions.createPosition(getDeadlineMicros(window) + 1, 0);
     ReadBound bound =
         new ReadBound(Math.max(context.session(), minPosition), ReadBound.Mode.LATEST);
+    Denial denialIfStarted =
+        TakeOffs.hasPassed(flight, nowNanos, airspace.get()) ? Denial.TAKE_OFF_PASSED : null;
+    Denial denialIfOpen = isEarly ? Denial.TOO_EARLY : denialIfStarted;
     return findCrossedClosures(context, decided.getId(), flight, bound)
         .thenCompose(result -> {
-          Denial denialIfOpen = isEarly ? Denial.TOO_EARLY : null;
           boolean isOpen = result.value().isEmpty() || flight.isEmergency();
           return createAnswer(
               context,
@@ -154,7 +157,7 @@ public final class ClearanceReader {
         .thenCompose(result -> {
           PlanId replacedBy = result.value().replacedBy();
           Denial denial = replacedBy == null ? denialIfActive : Denial.REPLACED;
-          if (denial == null || denial == Denial.TOO_EARLY) {
+          if (denial == null || denial == Denial.TOO_EARLY || denial == Denial.TAKE_OFF_PASSED) {
             salvage.checkClearance(id, flight);
           }
           if (denial == null) {

@@ -26,6 +26,22 @@ Going through every field that implies progress gave the others.
 
 The refusal of a copy reverses [an earlier choice](amend-call.md); no release has the field.
 
-**Limit.** A delay or a release is still believed: a node cannot tell a flight in the air from one that is late or has landed. An operator can also replace its own flight by any plan.
+## Delays
 
-**Tests.** `AmendmentClusterTest.flightOnTheGroundIsNotShiftedOrDivertedPastItsTakeOff` and `editedPlanCannotCopyAmendmentToBeDelayedInTheAir` failed before. `StatedProgressTest` has each boundary.
+A node cannot tell a flight in the air from one that is late, so it believes a delay. A second review asked what that gives a client.
+
+| statement | result |
+|---|---|
+| A delay above the time flown | No wrong answer. The whole route is booked again under every rule, so a freeze excludes it, and its clearance is `too_early`. It frees only the operator's own airspace, as a cancellation does |
+| The same with an `exit` | Admitted for the exit's 10 minutes, as any route is, but its clearance is `closed` |
+| A delay below the time flown, by a flight on the ground | **Wrong.** The version omits the take-off as passed, and was cleared, even with a freeze over the take-off cell |
+| No amendment, and a late request for the clearance | **Wrong** likewise: the flight was cleared until its last reservation ended |
+
+The suspected case was thus harmless, and its opposite was not. The amendment cannot be refused, because an aircraft in the air sends the same request. So the clearance changed:
+it is denied with `take_off_passed` once the route, with its passed part, has released a cell and layer (`TakeOffs`). A survey, or a route with slack, can still take off late.
+
+**Cost.** A return leg is cleared only if a slot without reservations precedes it. Otherwise nothing distinguishes its take-off from a low passage.
+
+**Limit.** An operator can still state a route that it will not fly, by any plan.
+
+**Tests.** `AmendmentClusterTest.flightOnTheGroundIsNotShiftedOrDivertedPastItsTakeOff` and `editedPlanCannotCopyAmendmentToBeDelayedInTheAir` failed before, and so did the two `lateFlight...` cases. `StatedProgressTest` and `TakeOffsTest` have each boundary.

@@ -1092,7 +1092,7 @@ components:
       properties:
         id: {type: string}
         cleared: {type: boolean}
-        denial: {type: string, enum: [not_admitted, replaced, no_reservations, ended, unmerged_part, closed, too_early]}
+        denial: {type: string, enum: [not_admitted, replaced, no_reservations, ended, unmerged_part, closed, too_early, take_off_passed]}
         valid_from: {type: string, format: date-time, description: "30 s before the first reservation. The flight is cleared only after it."}
         replaced_by: {type: string}
         current: {$ref: "#/components/schemas/Current"}

@@ -336,7 +336,8 @@ class AmendmentClusterTest extends AbstractFlightClusterTest {
 
     SubmitAnswer delayed =
         client.amendPlan(
-            shortenedId, new AmendRequest(now, new AmendRequest.Shift(lateSeconds + 20), exit, null));
+            shortenedId,
+            new AmendRequest(now, new AmendRequest.Shift(lateSeconds + 20), exit, null));
 
     assertThat(delayed.active()).isTrue();
     assertThat(client.confirmClearance(delayed.id()).denial()).isEqualTo(Denial.CLOSED);
@@ -345,8 +346,10 @@ class AmendmentClusterTest extends AbstractFlightClusterTest {
   /** Freezes {@code cells} from now on, for longer than any delay of {@code flight}. */
   private void submitFreeze(Plan flight, CellSet cells) {
     long nowSeconds = authority.readServiceTime().getEpochSecond();
-    Constraint freeze = new Constraint.Freeze(Window.ofSeconds(nowSeconds, nowSeconds + 7200), cells);
-    Plan closure = flight.withReference("freeze").withEffects(List.of(), List.of(freeze), List.of());
+    Constraint freeze =
+        new Constraint.Freeze(Window.ofSeconds(nowSeconds, nowSeconds + 7200), cells);
+    Plan closure =
+        flight.withReference("freeze").withEffects(List.of(), List.of(freeze), List.of());
     assertThat(clients.submitPlan(closure).active()).isTrue();
   }
 

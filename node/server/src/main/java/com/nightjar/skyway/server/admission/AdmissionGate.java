@@ -32,7 +32,7 @@ public final class AdmissionGate implements AutoCloseable {
   private @Nullable Thread controlThread;
   private long configurationVersion;
   private volatile long linkBacklogMicros;
-  private boolean isPolling;
+  private volatile boolean isPolling;
   private boolean isClosed;
 
   public AdmissionGate(MeterRegistry registry) {
@@ -128,6 +128,16 @@ public final class AdmissionGate implements AutoCloseable {
   /** Adds to the cost of a request that has started, which delays the caller's later ones. */
   public synchronized void chargeCaller(Caller caller, double cost) {
     policy.chargeOperator(getOperator(caller), cost, caller.isAuthority());
+  }
+
+  /** Returns whether any request waits, so that priorities matter. */
+  public boolean hasQueuedRequests() {
+    return isPolling;
+  }
+
+  /** Takes back the advantage of a submission that has turned out not to be urgent. */
+  public synchronized void revokePriority(Caller caller) {
+    policy.revokePriority(getOperator(caller));
   }
 
   /** Charges for the children of a request's H3 parents, which its body's size does not show. */

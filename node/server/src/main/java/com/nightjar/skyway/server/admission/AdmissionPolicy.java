@@ -84,6 +84,10 @@ final class AdmissionPolicy {
     queue.chargeOperator(operator, cost, isAuthority);
   }
 
+  void revokePriority(String operator) {
+    queue.revokePriority(operator);
+  }
+
   void chargeLinks(String operator, long byteCount) {
     queue.chargeLinks(operator, byteCount);
   }

@@ -204,6 +204,13 @@ final class FairQueue {
     advanceFlow(account.submissions, operatorCost);
   }
 
+  /** Charges a submission that started as an urgent one to both of its operator's flows in full. */
+  void revokePriority(String operator) {
+    Account account = getAccount(operator);
+    advanceFlow(account.urgentSubmissions, URGENT_WEIGHT - 1);
+    advanceFlow(account.submissions, 1);
+  }
+
   /** Adds to the size of a submission that has started. */
   void chargeLinks(String operator, long byteCount) {
     advanceFlow(getAccount(operator).submissions, chargeLinks(byteCount));

@@ -60,7 +60,12 @@ public final class WriteSummary {
   public boolean isUrgent(Instant now) {
     return (changesAirspace && !hasRoute)
         || isEmergency
-        || (hasTarget && routeStart.isBefore(now.plus(MAX_AIRBORNE_LEAD)));
+        || (hasTarget && countsAsBegun(routeStart, now));
+  }
+
+  /** Returns whether a flight whose route begins at {@code start} may be in the air. */
+  public static boolean countsAsBegun(Instant start, Instant now) {
+    return start.isBefore(now.plus(MAX_AIRBORNE_LEAD));
   }
 
   private void readFields(JsonParser parser) throws IOException {

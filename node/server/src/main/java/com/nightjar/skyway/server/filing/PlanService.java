@@ -155,6 +155,7 @@ public final class PlanService {
         caller,
         RequestCost.estimatePlan(
             plan, submission.zones().length, current.getConfig().slotSeconds()));
+    PriorityCheck.startCheck(admission, replica, context, plan);
     CompletableFuture<?> zoneCheck = salvage.startFilingCheck(context, plan, encoded);
     CompletableFuture<?> check = startCheck(context, plan, encoded.id());
     if (zoneCheck != null) {

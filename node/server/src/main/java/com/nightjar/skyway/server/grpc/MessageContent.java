@@ -37,11 +37,16 @@ record MessageContent(Message message, boolean isSubmission) implements RequestC
 
   @Override
   public long findFirstCell() {
-    if (message instanceof SkywayProto.SubmitRequest submit
-        && submit.getPlan().getReservationsCount() > 0
-        && submit.getPlan().getReservations(0).getCellsCount() > 0) {
+    List<SkywayProto.Reservation> reservations =
+        switch (message) {
+          case SkywayProto.SubmitRequest submit -> submit.getPlan().getReservationsList();
+          case SkywayProto.FlightRequest flight -> flight.getPlan().getReservationsList();
+          case SkywayProto.AmendRequest amend -> amend.getReservationsList();
+          default -> List.of();
+        };
+    if (!reservations.isEmpty() && reservations.getFirst().getCellsCount() > 0) {
       try {
-        return HexFormat.fromHexDigitsToLong(submit.getPlan().getReservations(0).getCells(0));
+        return HexFormat.fromHexDigitsToLong(reservations.getFirst().getCells(0));
       } catch (IllegalArgumentException _) {
         // The request's validation reports it.
       }

@@ -7,11 +7,14 @@ import com.nightjar.skyway.replica.NodeLoad;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -24,6 +27,9 @@ final class AdmissionPolicyTest {
   private static final int PARSE_MILLIS = 20;
   private static final int FEEDBACK_MILLIS = 75;
 
+  /** The priority of each urgent request of these operators is revoked. */
+  private static final String DUMMY_PREFIX = "dummy";
+
   private final AdmissionPolicy policy = new AdmissionPolicy(512 << 20);
   private final Random random = new Random(1);
   private final List<Request> requests = new ArrayList<>();
@@ -32,7 +38,9 @@ final class AdmissionPolicyTest {
   private int nowMillis;
   private double backlog;
   private double utilization;
+  private final List<Runnable> nextStepTasks = new ArrayList<>();
   private boolean isPaused;
+  private boolean retriesAtOnce;
   private boolean isGroupDelayed = true;
 
   @Test
@@ -92,6 +100,45 @@ final class AdmissionPolicyTest {
                 .max()
                 .orElseThrow())
         .isLessThanOrEqualTo(8_025);
+  }
+
+  @Test
+  void delaysRefusalsOfEarlyRetriesBeyondTheirRate() {
+    retriesAtOnce = true;
+    runLoad(6_000, _ -> sendRush(80));
+
+    assertThat(policy.getRefusalCount()).isGreaterThan(100_000);
+    Set<RequestContent> refusedContents = new HashSet<>();
+    assertThat(
+            requests.stream()
+                .filter(request -> request.isRefusalSent && !refusedContents.add(request.content))
+                .count())
+        .isBetween(100L, 4_000L);
+  }
+
+  @Test
+  void givesDummyAmendmentsNoMoreThanTheOrdinaryShare() {
+    runLoad(
+        8_000,
+        _ -> {
+          for (int index = 0; index < 40; index++) {
+            sendRequest("honest" + index, 1);
+            sendRequest(DUMMY_PREFIX + index, 1);
+            sendRequest(
+                DUMMY_PREFIX + index,
+                1,
+                new TestContent(
+                    UNIT_COST_BYTES, /* isSubmission= */ true, /* isUrgent= */ true, 0, index));
+          }
+        });
+
+    Map<Boolean, Long> countByIsDummy =
+        requests.stream()
+            .filter(request -> request.startMillis > 4_000)
+            .collect(
+                Collectors.partitioningBy(
+                    request -> request.operator.startsWith(DUMMY_PREFIX), Collectors.counting()));
+    assertThat(countByIsDummy.get(true)).isLessThan(countByIsDummy.get(false) * 11 / 10);
   }
 
   @Test
@@ -306,6 +353,9 @@ final class AdmissionPolicyTest {
 
   private void runLoad(int durationMillis, IntConsumer sender) {
     for (nowMillis = 1; nowMillis <= durationMillis; nowMillis++) {
+      List<Runnable> dueTasks = List.copyOf(nextStepTasks);
+      nextStepTasks.clear();
+      dueTasks.forEach(Runnable::run);
       sender.accept(nowMillis);
       while (!unparsedRequests.isEmpty()
           && unparsedRequests.element().startMillis + PARSE_MILLIS <= nowMillis) {
@@ -336,7 +386,10 @@ final class AdmissionPolicyTest {
   }
 
   private void sendRequest(String operator, double cost, int byteCount) {
-    RequestContent content = TestContent.createFlight(byteCount, requests.size());
+    sendRequest(operator, cost, TestContent.createFlight(byteCount, requests.size()));
+  }
+
+  private void sendRequest(String operator, double cost, RequestContent content) {
     Request request = new Request(operator, cost, content);
     requests.add(request);
     if (policy.tryStartRequest(operator, content, getNowMicros())) {
@@ -363,6 +416,7 @@ final class AdmissionPolicyTest {
 
   private final class Request extends QueuedRequest {
     final double cost;
+    final RequestContent content;
     final int arrivalMillis = nowMillis;
     int startMillis;
     double latencyMillis;
@@ -372,6 +426,7 @@ final class AdmissionPolicyTest {
     Request(String operator, double cost, RequestContent content) {
       super(operator, content);
       this.cost = cost;
+      this.content = content;
     }
 
     boolean isStarted() {
@@ -381,6 +436,9 @@ final class AdmissionPolicyTest {
     @Override
     void startRequest() {
       startMillis = nowMillis;
+      if (isUrgent && operator.startsWith(DUMMY_PREFIX)) {
+        nextStepTasks.add(() -> policy.revokePriority(operator));
+      }
       latencyMillis = nowMillis - arrivalMillis + (backlog + cost) / CAPACITY_PER_MILLI;
       if (byteCount > RequestCost.MAX_INLINE_BYTES) {
         unparsedRequests.add(this);
@@ -404,6 +462,9 @@ final class AdmissionPolicyTest {
     @Override
     void sendRefusal() {
       isRefusalSent = true;
+      if (retriesAtOnce) {
+        nextStepTasks.add(() -> sendRequest(operator, cost, content));
+      }
       latencyMillis = nowMillis - arrivalMillis;
     }
   }

@@ -16,8 +16,8 @@ final class SurgeTest {
   private static final int END_MILLIS = 16_000;
   private static final double USUAL_LOAD = 0.4;
 
-  /** The surge leaves 30 - 9 seconds of work, which drain beside the usual load. */
-  private static final int DRAIN_MILLIS = (int) (21_000 / (1 - USUAL_LOAD));
+  /** The surge leaves 30 - 10 seconds of work, which drain beside the usual load. */
+  private static final int DRAIN_MILLIS = (int) (20_000 / (1 - USUAL_LOAD));
 
   @ParameterizedTest
   @CsvSource({

@@ -26,6 +26,8 @@ The two `recovery-model-*.patch` files are separate changes to the C++ model of 
 | | [memory-limit](memory-limit.md) | What happens when the live plans fill the heap? |
 | | [operator-quotas](operator-quotas.md) | How much memory and airspace may one operator hold? |
 | | [scaling](scaling.md) | What limits many shards on small machines? |
+| | [separate-machines](separate-machines.md) | What does the rush cost on 12 to 204 unselected machines? |
+| | [idle-polling](idle-polling.md) | Why do nodes fall behind on machines with idle cores? |
 | | [shard-map](shard-map.md) | How are zones divided between shards? |
 | | [shard-packets](shard-packets.md) | What do packets cost on machines with two cores? |
 | Engine | [conflict-index](conflict-index.md) | How are millions of live flights indexed? |

@@ -57,3 +57,10 @@ class RunDirectory:
         )
         with urllib.request.urlopen(request, timeout=timeout_seconds, context=self.tls_context) as response:
             return response.read().decode()
+
+    def is_healthy(self, node):
+        try:
+            self.call_api(node, "/v1/health", 3)
+        except OSError:
+            return False
+        return True

@@ -7,6 +7,7 @@ import sys
 from pathlib import Path
 
 from bundle import RunDirectory
+from faults import add_fault_options
 from load import run_load
 from node_process import NodeProcess
 from result_files import serve_directory
@@ -69,7 +70,7 @@ def create_parser():
     load.add_argument("rate", type=int, help="operations a second")
     load.add_argument("--seconds", type=int, default=30, help="the measured duration")
     load.add_argument("--warm-up-seconds", type=int, default=15)
-    load.add_argument("--kill-every", type=int, metavar="SECONDS", help="kill and restart random nodes")
+    add_fault_options(load)
     add_command("export", export_listing).add_argument("label", help="a name that no earlier export had")
     collect = add_command("collect", collect_records)
     collect.add_argument("label")

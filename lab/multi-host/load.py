@@ -3,13 +3,12 @@
 import datetime
 import json
 import os
-import random
-import signal
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 from bundle import start_lab_command
+from faults import apply_faults, sleep_until
 from result_files import download_available_files, download_file, download_files, publish_text
 from usage import format_report, measure_rates
 
@@ -23,24 +22,13 @@ BOOKING_HOURS = 48
 BOOKING_PERIOD_COUNT = 14
 
 
-def sleep_until(wall_time):
-    time.sleep(max(0, wall_time - time.time()))
-
-
 def wait_for_nodes(run):
     """Returns when all nodes are healthy, or after a timeout if too few are missing to stop a shard."""
-
-    def is_healthy(node):
-        try:
-            run.call_api(node, "/v1/health", 3)
-        except OSError:
-            return False
-        return True
 
     waiting_nodes, progress_time = run.nodes, time.monotonic()
     while waiting_nodes:
         with ThreadPoolExecutor(128) as executor:
-            results = list(executor.map(is_healthy, waiting_nodes))
+            results = list(executor.map(run.is_healthy, waiting_nodes))
         waiting_nodes = [node for node, result in zip(waiting_nodes, results, strict=True) if not result]
         if any(results):
             progress_time = time.monotonic()
@@ -82,17 +70,6 @@ def run_generator(host, part, start_time, options, bench_options):
     os.replace(summary_file, summary_file.with_suffix(".json"))
 
 
-def kill_node_if_drawn(host, measurement_time, options):
-    """Returns the seconds that this host's node took to restart, or None if it was not drawn."""
-    offsets = range(0, options.seconds, options.kill_every)
-    drawn_nodes = random.Random(options.number).sample(host.run.nodes, len(offsets))
-    if host.node not in drawn_nodes:
-        return None
-    sleep_until(measurement_time + offsets[drawn_nodes.index(host.node)])
-    host.process.stop_process(signal.SIGKILL)
-    return host.process.start_process()
-
-
 def report_load(host, number):
     run, directory = host.run, host.download_directory
 
@@ -128,12 +105,12 @@ def run_load(host, options, bench_options):
     parts = [part for part, name in enumerate(host.run.generator_hosts) if name == host.name]
     with ThreadPoolExecutor(len(parts) + 1) as executor:
         generators = [executor.submit(run_generator, host, part, start_time, options, bench_options) for part in parts]
-        restart = options.kill_every and executor.submit(kill_node_if_drawn, host, measurement_time, options)
+        restart = executor.submit(apply_faults, host, measurement_time, options)
         # Reading the counters takes CPU time, so it happens outside the measured period.
         sleep_until(measurement_time - 1)
         usage = measure_rates(host.process, measurement_time + options.seconds)
         usage["name"] = host.node["name"] if host.node else host.name
-        if restart and restart.result():
+        if restart.result():
             usage["restart"] = restart.result()
         publish_text(host.result_directory / f"usage-{options.number}-{host.name}.json", json.dumps(usage))
         for generator in generators:

@@ -4,6 +4,7 @@ import json
 import os
 import select
 import shutil
+import signal
 import subprocess
 import time
 from pathlib import Path
@@ -79,6 +80,14 @@ class NodeProcess:
         except (FileNotFoundError, ProcessLookupError):
             return None
         return process_id if str(self.data_directory) in arguments else None
+
+    def erase_data(self):
+        shutil.rmtree(self.data_directory)
+        self.data_directory.mkdir()
+        os.chown(self.data_directory, NOBODY_ID, NOBODY_ID)
+
+    def pause_process(self):
+        os.kill(self.find_process_id(), signal.SIGSTOP)
 
     def stop_process(self, signal_number):
         process_id = self.find_process_id()

@@ -29,22 +29,13 @@ def create_build(options, _):
     subprocess.run([output / "bin/train"], check=True)
 
 
-def run_bench(build_directory, arguments):
-    process = start_lab_command(build_directory, ["bench", *arguments], stdout=subprocess.PIPE, text=True)
-    output = process.communicate()[0]
-    if process.returncode != 0:
-        raise SystemExit(f"bench {arguments[0]} exited with code {process.returncode}")
-    return output
-
-
-def write_topology(file, node_count, host_by_name):
+def write_topology(file, hosts):
     regions = json.loads(MATRIX_FILE.read_text())["regions"]
     nodes = []
-    for index in range(node_count):
+    for index, host in enumerate(hosts):
         shard, region = index // len(regions), regions[index % len(regions)]["name"]
-        name = f"{region}-{shard}"
-        address = {"host": host_by_name.get(name, name), "peer_port": 7000, "api_port": 8000}
-        nodes.append({"name": name, "region": region, "shard": shard, **address})
+        address = {"host": host, "peer_port": 7000, "api_port": 8000}
+        nodes.append({"name": f"{region}-{shard}", "region": region, "shard": shard, **address})
     file.write_text(json.dumps({"regions": regions, "nodes": nodes}))
 
 
@@ -54,15 +45,14 @@ def create_cluster(options, init_options):
     cluster_directory = options.output / "cluster"
     with tempfile.TemporaryDirectory() as directory:
         sample_options = ["--rate", 40_000, "--seconds", 5, "--seed", options.seed, "--output", directory]
-        run_bench(options.build, ["generate", *sample_options])
+        if start_lab_command(options.build, ["bench", "generate", *sample_options]).wait() != 0:
+            raise SystemExit("bench generate failed")
         topology_file = Path(directory, "topology.json")
         inputs = [
             *("--topology", topology_file),
             *("--airspace", f"{directory}/airspace.json", "--sample", f"{directory}/plans.jsonl"),
         ]
-        write_topology(topology_file, len(options.nodes), {})
-        ranked_names = run_bench(options.build, ["rank-nodes", *inputs]).split()
-        write_topology(topology_file, len(options.nodes), dict(zip(ranked_names, options.nodes, strict=True)))
+        write_topology(topology_file, options.nodes)
         subprocess.run([skyway, "init", *inputs, "--output", cluster_directory, *init_options], check=True)
     shutil.copy(MATRIX_FILE, cluster_directory)
     command = [skyway, "token", "--cluster", cluster_directory, "--operator", "monitor", "--scope", "monitor"]
@@ -80,7 +70,7 @@ def main():
     cluster = commands.add_parser("cluster", help=create_cluster.__doc__)
     cluster.add_argument("--build", type=Path, required=True, help="the output of the build command")
     cluster.add_argument("--output", type=Path, required=True, help="a new directory")
-    cluster.add_argument("--nodes", nargs="+", required=True, metavar="HOST", help="12 for each shard, fastest first")
+    cluster.add_argument("--nodes", nargs="+", required=True, metavar="HOST", help="12 for each shard")
     cluster.add_argument("--generators", nargs="+", required=True, metavar="HOST", help="one for each process")
     cluster.add_argument("--seed", type=int, default=1, help="the seed of the workload")
     cluster.set_defaults(handler=create_cluster)

@@ -7,6 +7,8 @@ import re
 import time
 from pathlib import Path
 
+from faults import sleep_until
+
 TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 PLAN_COUNTER = "submitted_plans_total"
 REPORTED_RATES = {
@@ -14,19 +16,41 @@ REPORTED_RATES = {
     "machine cores": "machine",
     "stolen cores": "steal",
     "plans/s": PLAN_COUNTER,
-    "TCP segments in/s": "InSegs",
-    "TCP segments out/s": "OutSegs",
+    "TCP segments in/s": "Tcp:InSegs",
+    "TCP segments out/s": "Tcp:OutSegs",
+    "datagrams in/s": "Udp:InDatagrams",
+    "datagrams out/s": "Udp:OutDatagrams",
+    "overflows/s": "Udp:RcvbufErrors",
+    "peak memory, GiB": "memory",
+    "unhealthy seconds": "unhealthy",
 }
+MIN_REPORTED_THREAD_CORES = 0.01
 
 
 def read_machine_counters():
     user, nice, system, _, _, interrupt, soft_interrupt, steal = map(int, Path("/proc/stat").read_text().split()[1:9])
-    names, values = (line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if line[:4] == "Tcp:")
-    return {
+    counters = {
         "machine": (user + nice + system + interrupt + soft_interrupt) / TICKS_PER_SECOND,
         "steal": steal / TICKS_PER_SECOND,
-        **{name: int(value) for name, value in zip(names, values, strict=True) if name.endswith("Segs")},
     }
+    rows = [line.split() for line in Path("/proc/net/snmp").read_text().splitlines()]
+    for (protocol, *names), (_, *values) in zip(rows[::2], rows[1::2], strict=True):
+        counters.update({protocol + name: int(value) for name, value in zip(names, values, strict=True)})
+    return {name: value for name, value in counters.items() if name in REPORTED_RATES.values()}
+
+
+def read_peak_memory_gib(process_id):
+    return int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{process_id}/status").read_text())[1]) / 2**20
+
+
+def count_unhealthy_seconds(process, end_time):
+    """Samples the node's health once a second until end_time."""
+    unhealthy_seconds = 0
+    while (sample_time := time.time()) < end_time:
+        is_healthy = process is None or process.run.is_healthy(process.node)
+        sleep_until(min(end_time, sample_time + 1))
+        unhealthy_seconds += 0 if is_healthy else time.time() - sample_time
+    return unhealthy_seconds
 
 
 def read_node_counters(process):
@@ -57,9 +81,25 @@ def measure_rates(process, end_time):
 
     process_id = process and process.find_process_id()
     start_time, first = time.time(), read_counters()
-    time.sleep(max(0, end_time - time.time()))
+    unhealthy_seconds = count_unhealthy_seconds(process, end_time)
     seconds, last = time.time() - start_time, read_counters()
-    return {name: (last[name] - first[name]) / seconds for name in first.keys() & last.keys()}
+    usage = {name: (last[name] - first[name]) / seconds for name in first.keys() & last.keys()}
+    if PLAN_COUNTER in usage:
+        usage.update(memory=read_peak_memory_gib(process_id), unhealthy=unhealthy_seconds)
+    return usage
+
+
+def format_threads(label, usages):
+    """Formats the mean cores that each kind of thread used, and in parentheses those for which it waited."""
+    totals = collections.Counter()
+    for usage in usages:
+        totals.update({name: value / len(usages) for name, value in usage.items() if name.startswith("run")})
+    threads = [
+        f"{name.removeprefix('running/')} {cores:.2f} ({totals[name.replace('running', 'runnable')]:.2f})"
+        for name, cores in totals.most_common()
+        if name.startswith("running/") and cores >= MIN_REPORTED_THREAD_CORES
+    ]
+    return f"Threads of {label}: " + ", ".join(threads)
 
 
 def format_report(node_usages, generator_usages):
@@ -74,6 +114,8 @@ def format_report(node_usages, generator_usages):
         cpu_millis = 1000 * sum(usage["process"] for usage in complete) / plan_rate
         byte_count = sum(usage["peer_sent_bytes_total"] for usage in complete) / plan_rate
         lines.append(f"Per plan, on all nodes: {cpu_millis:.2f} ms of CPU, {byte_count:.0f} peer bytes")
+        busiest = max(complete, key=lambda usage: usage["machine"] + usage["steal"])
+        lines += [format_threads("all nodes", complete), format_threads(busiest["name"], [busiest])]
     restarts = [f"{usage['name']} {usage['restart']:.0f}" for usage in node_usages if "restart" in usage]
     if restarts:
         lines.append("Seconds from a restart to health: " + ", ".join(restarts))

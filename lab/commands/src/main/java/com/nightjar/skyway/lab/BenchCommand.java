@@ -14,7 +14,6 @@ import picocli.CommandLine.Command;
       ReportCommand.class,
       VerifyStoreCommand.class,
       ExportListingCommand.class,
-      RankNodesCommand.class,
       CompareCommand.class,
       IsolationCommand.class,
       OverloadCommand.class,

@@ -1,0 +1,25 @@
+# The rush on unselected machines
+
+Each cluster below was started for one question, which was written here first. No machine was selected, and nodes were assigned to machines in order.
+`bench rank-nodes`, which gave the busiest nodes the fastest machines, is removed.
+
+## Twelve machines of 4 cores, first run
+
+**Question.** On one machine a datagram passes a virtual link in batches, and nodes borrow each other's idle cores. What do the datagram links cost where each packet crosses a real network stack,
+against 0.3.0's TCP on the same machines, and which thread of the busiest node saturates first with 4 cores of its own?
+
+Secure, unprivileged nodes with default options and `--link-delays`; AMD EPYC; three generator machines of 8 cores; the rush of seed 811 (93.6% plans, of which 4.6 to 5% were excluded). These single runs of 30 to 45 s were not verified.
+
+| build | operations/s | client batches, ms | p50 | p99 | CPU for each plan, ms | mean cores: node; machine | stolen cores: mean; most |
+|---|---|---|---|---|---|---|---|
+| 0.3.0 | 40,000 | 2 | 112 | 4,403 | 0.49 | 1.54; 2.07 | 0.66; 2.36 |
+| ae20d284 | 40,000 | 0.5 | 109 | 3,346 | 0.45 | 1.40; 1.98 | 0.52; 1.63 |
+| ae20d284 | 40,000 | 2 | 111 | 944 | 0.46 | 1.43; 1.91 | 0.70; 2.46 |
+| ae20d284 | 70,000 | 2 | 167 | 10% refused | 0.40 | 1.93; 2.41 | 0.66; 2.10 |
+
+Datagrams cost no more than TCP: the protocol thread took 0.28 cores against 0.27, and the tunnel 0.5 in both. No thread saturated. Nodes fell behind with a third of their machine idle, and always
+those with the most stolen time. [Idle polling](idle-polling.md) follows that up.
+
+## Twelve machines, second run
+
+**Question.** A spinning processor lost almost no time on those machines, and one that slept for 2 ms lost up to half. Does the rush's tail go away if processors do not halt, and can an unprivileged thread achieve that as well as the kernel?

@@ -15,7 +15,9 @@ So it acknowledged a plan only when every watermark was within 1 s of it. An ear
 | it stays live, and misses a clock step of 1.3 s | 37 | 1,091 | 3 |
 
 The first guess, a takeover after a failure, was wrong: that ends well within the second.
-No commit is withheld in that run now. The last three plans meet the elections that end the lag, in which their node loses its stream, and take up to 367 ms to commit.
+No commit is withheld in that run now. The clocks step after 10 s, and the node loses its stream in the elections that follow. Three plans then take up to 370 ms to commit, and five get 503 at once.
+The first test counted only answered plans, so it hid those five. It now requires an acknowledgement within 100 ms for each plan outside that half second, and bounds both counts inside it.
+No 202 can precede its commit, so only a clock step without elections would remove this exception. That is not built.
 
 | option | assessment |
 |---|---|

@@ -21,6 +21,6 @@ And each step that waited lost its 12 batches, so a backlog was processed more s
 
 **Test.** `LaggingNodeTest.busyThreadCatchesUpAfterStall`, whose three cases with a stall failed before. `WorkerInboxTest` covers the wait for votes, without which `LaggingNodeTest` still passed, and the limit on skew.
 
-**A cost that remains.** The limit on skew passes one thread's lasting overload on to unrelated partitions. With steps of 50 ms for 4 s, their slowest verdict took 83 ms without the limit,
-2,400 ms before this fix, and 1,150 ms with the variant of 100 ms. A limit of 1.5 s gave 150 ms there, but was not measured on real nodes. A single stall of 1.2 s delayed none of them.
-That limit was tried again and rejected: `LaggingNodeTest.catchesUpWithPlansThatCrossShards` fails with it.
+**A cost, since removed.** The limit on skew passed one thread's lasting overload on to unrelated partitions. With steps of 50 ms for 4 s, their slowest verdict took 83 ms without the limit, and 2,400 ms with it.
+A longer limit would only postpone that. It now holds only a thread for which no client waits: one that is 1.5 s behind, or any while a partition's unapplied plans are at their memory limit. Both refuse plans at once.
+`LaggingNodeTest.overloadedThreadDelaysNoVerdictOfAnotherPartition` failed before.

@@ -76,3 +76,16 @@ In one profile of a 2-core node, the deciding thread took about 2.1 samples for 
 
 The rush hid the fault, because almost none of its plans crossed partitions. Now 8% of its operations fly between two metros through a national corridor network, and a quarter
 of the other origins follow a peak that visits all hubs once in a run or a minute. Each hub keeps its overall share, so the capacities still fit. `local-rush` is the former rush.
+
+## Votes of other shards
+
+`LaggingNodeTest.catchesUpWithPlansThatCrossShards` began to fail with 2080cd7c, which changed only the timing of frames. It had passed by its seed: the other seeds of 1 to 7 failed too, or copied half of all plans, which the test excused.
+Two faults remained from the first fix. A pushed vote entered the stream queue only when the slow network worker had decoded it, so behind seconds of later events. And its request was timed by the wall clock.
+
+| change | requests; copied plans, of 3,600, in seeds 1 to 7 |
+|---|---|
+| before | 24 to 1,589; up to 1,640 |
+| a vote is late by the posting time of the events | 158 to 1,724; up to 1,654 |
+| **and it has its own queue, which follows the events by position** | 0, once 19; 0 |
+
+The test now counts copies as extra work.

@@ -123,6 +123,7 @@ final class SimulatedProcess implements SequencerEnvironment {
         });
     worker.decidePlans();
     worker.flushOutput();
+    inboxes.get(index).setBacklogFull(worker.isBacklogFull());
     workerThreads
         .get(index)
         .stallFor(Math.min(cpuCostFactor * stepCostMicros, CpuCost.MAX_SCALED_STEP_MICROS));

@@ -1,4 +1,5 @@
 package com.nightjar.skyway.simulator;
+import com.nightjar.skyway.model.ErrorCode;
 
 import static com.nightjar.skyway.simulator.ScriptedCluster.SECOND_MICROS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,12 +9,12 @@ import com.nightjar.skyway.replica.Acknowledgement;
 import com.nightjar.skyway.replica.Submission;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** How long a submission with {@code wait_ms=0} takes while one of five nodes fails. */
 final class AcknowledgementScheduleTest {
   private static final long MAX_COMMIT_MICROS = 100_000;
+  private static final int PLANS_PER_SECOND = 20;
 
   private final ScriptedCluster script = new ScriptedCluster(5, 1);
   private final List<SimulatedNode> nodes = script.cluster.getNodes();
@@ -21,13 +22,13 @@ final class AcknowledgementScheduleTest {
   @Test
   void acknowledgesAtCommitAfterCrash() {
     nodes.getFirst().crashNode();
-    assertThat(measureMaxLatencyMicros()).isLessThan(MAX_COMMIT_MICROS);
+    assertThat(sendPlans()).allMatch(AcknowledgementScheduleTest::isAcknowledgedAtCommit);
   }
 
   @Test
   void acknowledgesAtCommitDuringPartition() {
     script.cluster.getNetwork().setFilter((sender, receiver, _) -> sender == 0 || receiver == 0);
-    assertThat(measureMaxLatencyMicros()).isLessThan(MAX_COMMIT_MICROS);
+    assertThat(sendPlans()).allMatch(AcknowledgementScheduleTest::isAcknowledgedAtCommit);
   }
 
   @Test
@@ -46,19 +47,37 @@ final class AcknowledgementScheduleTest {
     // Node 0 receives frames from a bare majority, which includes its own wrong clock.
     script.cluster.getNetwork().setFilter((sender, receiver, _) -> receiver == 0 && sender > 2);
     nodes.stream().skip(1).forEach(node -> node.getMachine().correctClock());
-    // The elections that end the lag delay the commit itself of the plans of the last 150 ms.
-    assertThat(measureLatenciesMicros().filter(micros -> micros >= MAX_COMMIT_MICROS).count())
-        .isLessThanOrEqualTo(3);
+    long ballot = getOwnBallot();
+
+    var exchanges = sendPlans();
+
+    // The clocks step after 10 s. The elections that follow delay the commit itself.
+    assertThat(getOwnBallot()).isGreaterThan(ballot);
+    var electionExchanges = exchanges.subList(10 * PLANS_PER_SECOND, 21 * PLANS_PER_SECOND / 2);
+    assertThat(electionExchanges)
+        .filteredOn(exchange -> exchange.result != null && !isAcknowledgedAtCommit(exchange))
+        .hasSizeLessThanOrEqualTo(3)
+        .allMatch(exchange -> exchange.receiveMicros - exchange.sendMicros < 4 * MAX_COMMIT_MICROS);
+    assertThat(electionExchanges)
+        .filteredOn(exchange -> exchange.result == null)
+        .hasSizeLessThanOrEqualTo(5)
+        .allMatch(exchange -> exchange.error != null && exchange.error.getCode() == ErrorCode.UNAVAILABLE);
+    electionExchanges.clear();
+    assertThat(exchanges).allMatch(AcknowledgementScheduleTest::isAcknowledgedAtCommit);
   }
 
-  private long measureMaxLatencyMicros() {
-    return measureLatenciesMicros().max().orElseThrow();
+  private long getOwnBallot() {
+    return nodes.getLast().getProcess().getRegistry().getReport().replication().streams().getLast().ballot();
   }
 
-  /** Sends 20 plans a second for 15 s, and returns the waits for their acknowledgements. */
-  private LongStream measureLatenciesMicros() {
+  private static boolean isAcknowledgedAtCommit(History.Exchange<?, ?> exchange) {
+    return exchange.result != null && exchange.receiveMicros - exchange.sendMicros < MAX_COMMIT_MICROS;
+  }
+
+  /** Sends plans for 15 s, and waits for their answers. */
+  private List<History.Exchange<Submission, Acknowledgement>> sendPlans() {
     List<History.Exchange<Submission, Acknowledgement>> exchanges = new ArrayList<>();
-    for (int index = 0; index < 300; index++) {
+    for (int index = 0; index < 15 * PLANS_PER_SECOND; index++) {
       exchanges.add(
           script
               .simulator
@@ -69,11 +88,9 @@ final class AcknowledgementScheduleTest {
                   Positions.ORIGIN,
                   0,
                   _ -> {}));
-      script.loop.runFor(SECOND_MICROS / 20);
+      script.loop.runFor(SECOND_MICROS / PLANS_PER_SECOND);
     }
     script.loop.runFor(6 * SECOND_MICROS);
-    return exchanges.stream()
-        .filter(exchange -> exchange.result != null)
-        .mapToLong(exchange -> exchange.receiveMicros - exchange.sendMicros);
+    return exchanges;
   }
 }

@@ -1,4 +1,6 @@
 package com.nightjar.skyway.simulator;
+import com.nightjar.skyway.model.Zones;
+import com.nightjar.skyway.model.Status;
 
 import static com.nightjar.skyway.simulator.ScriptedCluster.SECOND_MICROS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -92,10 +94,29 @@ final class LaggingNodeTest {
     runWithCostFactor(NORMAL_COST_FACTOR, 3 * SECOND_MICROS);
 
     assertThat(node.getProcess().getStatus().healthProblem()).isEmpty();
-    assertThat(getCounter("deferred_attempts")).isLessThan(planCount / 100);
-    // A partition requests the outcome of each plan that the other one has copied from a peer.
-    assertThat(getCounter("vote_requests"))
-        .isLessThan(getCounter("snapshot_plans") + planCount / 100);
+    assertThat(countExtraWork()).isLessThan(planCount / 100);
+  }
+
+  @Test
+  void overloadedThreadDelaysNoVerdictOfAnotherPartition() {
+    startCluster(1, 4, 4);
+    sendPlans(1);
+    long cell = script.getCell(0);
+    int partition = script.cluster.getAirspace().getShardMap().getPartition(Zones.getCellZone(cell));
+    // The workers follow the protocol and disk threads.
+    SimulatedThread busyThread = node.getProcess().listThreads().get(2 + (partition + 1) % 4);
+    busyThread.repeatTask(1, () -> busyThread.stallFor(isLoadStopped ? 0 : 200_000));
+
+    for (int index = 0; index < 60; index++) {
+      long startSeconds = ScriptedCluster.WINDOW.getStartSeconds() + 60L * index;
+      Reservation reservation =
+          new Reservation(CellSet.of(cell), 2, Window.ofSeconds(startSeconds, startSeconds + 30));
+      var exchange = script.sendPlan(node, script.createPlan(1, List.of(reservation), List.of()));
+
+      assertThat(script.awaitStatus(exchange)).isEqualTo(Status.ADMITTED);
+      assertThat(exchange.receiveMicros - exchange.sendMicros).isLessThan(150_000);
+    }
+    assertThat(measureLagMicros()).isGreaterThan(SECOND_MICROS);
   }
 
   private void startCluster(int shardCount, int partitionsPerShard, int threadCount) {

@@ -210,6 +210,7 @@ public final class Partition {
 
     health.recordQueueDelay(delayMicros);
     processedEventCount += events.size();
+    votes.recordEvents(postedMicros);
     // A snapshot may have brought a handover since the last step.
     gate.updateBounds();
     feeder.prefetchPlans(events);

@@ -1,4 +1,5 @@
 package com.nightjar.skyway.replica.partition;
+import com.nightjar.skyway.replica.status.PartitionProgress;
 
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Positions;
@@ -11,9 +12,6 @@ import java.util.function.LongSupplier;
 
 /** A partition's view of itself: the clocks, and whether it can serve. */
 final class PartitionHealth {
-  /** A node whose slowest watermark is older than this is behind the cluster. */
-  private static final long MAX_LAG_MICROS = 1_500_000;
-
   /**
    * A starting or rejoining node takes plans only after its worker's queue delay has stayed below
    * MAX_START_DELAY_MICROS for this long. Until then its clients are faster at another region.
@@ -182,7 +180,7 @@ final class PartitionHealth {
 
   private String describeUnavailability() {
     // With a long backlog the sequencer drops frames, so a missing majority may be only its effect.
-    if (queueDelayMicros > MAX_LAG_MICROS / 2) {
+    if (queueDelayMicros > PartitionProgress.MAX_LAG_MICROS / 2) {
       return "the node is overloaded: its deciding threads are "
           + queueDelayMicros / 1_000
           + " ms behind its log";
@@ -229,7 +227,7 @@ final class PartitionHealth {
   }
 
   private boolean isCurrent() {
-    return getClockMicros() - getReachedMicros() < MAX_LAG_MICROS;
+    return getClockMicros() - getReachedMicros() < PartitionProgress.MAX_LAG_MICROS;
   }
 
   private long getReachedMicros() {

@@ -56,6 +56,10 @@ final class SharedAttempt {
   boolean isRemoved;
 
   boolean isChanged;
+
+  /** When the sequencer posted the entry. */
+  long entryPostedMicros;
+
   long nextRequestMicros;
 
   SharedAttempt(AttemptKey key, int stream) {

@@ -73,6 +73,12 @@ final class VoteTransport {
   /** The region whose replica of this partition the current pass asks. */
   private int askedRegion;
 
+  /**
+   * When the last received events were posted. A pushed vote waits for the events of its position, so it
+   * is late only by this clock, which does not advance while those wait for CPU time.
+   */
+  private long lastPostedMicros;
+
   VoteTransport(
       ReplicaConfig config,
       int partition,
@@ -92,10 +98,16 @@ final class VoteTransport {
     this.outbox = outbox;
     this.counters = counters;
     this.registry = registry;
+    lastPostedMicros = health.getMonotonicMicros();
     for (int stream = 0; stream < config.getRegionCount(); stream++) {
       attemptsWithoutEntry.add(
           new PriorityQueue<>(Comparator.comparingLong(shared -> shared.key.position())));
     }
+  }
+
+  /** Precedes the events that the sequencer posted at {@code postedMicros}. */
+  void recordEvents(long postedMicros) {
+    lastPostedMicros = postedMicros;
   }
 
   /** Registers this shard's entry of an attempt on which all {@code partitions} vote. */
@@ -106,7 +118,8 @@ final class VoteTransport {
             getEntryStream(attempt.getPosition(), partNodes, config.getShard()),
             partitions,
             partNodes);
-    shared.nextRequestMicros = health.getMonotonicMicros() + REQUEST_INTERVAL_MICROS;
+    shared.entryPostedMicros = lastPostedMicros;
+    shared.nextRequestMicros = Long.MIN_VALUE;
     requestMissingVotes(shared, false);
     tally.updateEngine(shared);
   }
@@ -213,7 +226,7 @@ final class VoteTransport {
     int requestCount = 0;
     int scannedCount = 0;
     for (SharedAttempt shared : tally.listAttempts()) {
-      if (!shared.isFinal && shared.attempt != null && nowMicros >= shared.nextRequestMicros) {
+      if (!shared.isFinal && shared.attempt != null && lastPostedMicros - shared.entryPostedMicros >= REQUEST_INTERVAL_MICROS && nowMicros >= shared.nextRequestMicros) {
         shared.nextRequestMicros = nowMicros + REQUEST_INTERVAL_MICROS;
         requestMissingVotes(shared, true);
         requestCount++;

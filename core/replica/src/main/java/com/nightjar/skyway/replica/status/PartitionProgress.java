@@ -28,6 +28,9 @@ public record PartitionProgress(
     boolean isHealthy,
     boolean isCatchingUp,
     boolean isBacklogFull) {
+  /** A partition whose slowest watermark is older than this is behind the cluster. */
+  public static final long MAX_LAG_MICROS = 1_500_000;
+
   /** The documented bound is 10 s. The loss of a majority is noticed within a second. */
   public static final long STALE_MICROS = 9_000_000;
 

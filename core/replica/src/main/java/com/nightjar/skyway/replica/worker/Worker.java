@@ -1,4 +1,5 @@
 package com.nightjar.skyway.replica.worker;
+import com.nightjar.skyway.replica.status.PartitionProgress;
 
 import com.nightjar.skyway.model.MalformedDataException;
 import com.nightjar.skyway.model.PlanId;
@@ -246,6 +247,11 @@ public final class Worker {
     }
     return !historyByPartition.isEmpty()
         && historyByPartition.values().stream().anyMatch(HistoryReader::hasDeferredWork);
+  }
+
+  /** Returns whether a partition of the node refuses plans because too many are not applied. */
+  public boolean isBacklogFull() {
+    return registry.hasPartition(PartitionProgress::isBacklogFull);
   }
 
   private void handlePeerMessage(int senderNode, PeerMessage message) {

@@ -1,4 +1,5 @@
 package com.nightjar.skyway.replica.worker;
+import com.nightjar.skyway.replica.status.PartitionProgress;
 
 import com.nightjar.skyway.replica.message.ConditionalVote;
 import com.nightjar.skyway.replica.message.PartitionMessage;
@@ -17,8 +18,8 @@ import java.util.function.Supplier;
  * The queues of one {@link Worker}, and the choice of each step's input. Any thread may post, and
  * only the worker's thread delivers.
  *
- * <p>Only the stream queue grows with a node's lag. No message that finishes started work waits in
- * it, so a plan takes equally long from its first event to its verdict at any lag.
+ * <p>Only the stream queue and the votes on its events grow with a node's lag. No message that finishes started work waits behind
+ * them, so a plan takes equally long from its first event to its verdict at any lag.
  */
 public final class WorkerInbox {
   /**
@@ -28,10 +29,14 @@ public final class WorkerInbox {
   static final int MAX_QUEUED_MESSAGE_COUNT = 20_000;
 
   /**
-   * A worker takes no events that were posted this long after the next events of another worker.
-   * Their shared attempts could only wait in memory for that worker's votes.
+   * A worker takes no events that were posted this long after the next events of another worker,
+   * unless clients may wait for them. Their shared attempts could only wait in memory for that
+   * worker's votes.
    */
   static final long MAX_SKEW_MICROS = 500_000;
+
+  /** A partition whose events have waited this long refuses plans. */
+  static final long MAX_SERVING_LAG_MICROS = PartitionProgress.MAX_LAG_MICROS;
 
   /** Events that have waited this long are a backlog. */
   static final long MIN_BACKLOG_MICROS = 100_000;
@@ -53,8 +58,14 @@ public final class WorkerInbox {
   private final List<WorkerInbox> nodeInboxes;
   private final LongSupplier monotonicClock;
 
-  /** The sequencer's messages, and the votes that other shards push at the same time. */
+  /** The sequencer's messages. */
   private final Queue<WorkerMessage> streamQueue;
+
+  /**
+   * The votes that other shards push. They wait for the events of their positions, and not for
+   * later ones, whenever they arrive.
+   */
+  private final Queue<WorkerMessage> pushedVoteQueue;
 
   /** The votes of this node's partitions. They are never dropped, so no timer repeats them. */
   private final Queue<WorkerMessage> localVoteQueue;
@@ -71,6 +82,14 @@ public final class WorkerInbox {
   /** The highest position of a delivered entry. */
   private long maxEntryPosition = Long.MIN_VALUE;
 
+  /** The highest position of a delivered entry or watermark. */
+  private long maxEventPosition = Long.MIN_VALUE;
+
+  /** Whether the last step left pushed votes above {@link #maxEventPosition}. */
+  private volatile boolean hasEarlyVotes;
+
+  private volatile boolean isBacklogFull;
+
   /** The time since which the backlog has waited for votes, or {@link Long#MAX_VALUE}. */
   private long voteWaitStartMicros = Long.MAX_VALUE;
 
@@ -83,6 +102,7 @@ public final class WorkerInbox {
     this.nodeInboxes = nodeInboxes;
     this.monotonicClock = monotonicClock;
     streamQueue = queueFactory.get();
+    pushedVoteQueue = queueFactory.get();
     localVoteQueue = queueFactory.get();
     controlQueue = queueFactory.get();
   }
@@ -114,8 +134,16 @@ public final class WorkerInbox {
   /** Returns whether {@link #deliverMessages} has a message to deliver. Any thread may call it. */
   public boolean hasDeliverableMessage() {
     return (!streamQueue.isEmpty() && !exceedsSkew(nextEventsMicros))
+        || (!pushedVoteQueue.isEmpty() && (!hasEarlyVotes || streamQueue.isEmpty()))
         || !localVoteQueue.isEmpty()
         || !controlQueue.isEmpty();
+  }
+
+  /** Records the result of {@link Worker#isBacklogFull} after a step. */
+  public void setBacklogFull(boolean isFull) {
+    if (isBacklogFull != isFull) {
+      isBacklogFull = isFull;
+    }
   }
 
   /** Passes the input of one step to {@code handler}. */
@@ -127,6 +155,7 @@ public final class WorkerInbox {
       stepVotes.add(votes);
     }
     deliverStreamMessages(handler, hasAwaitedVote);
+    deliverPushedVotes(handler);
     stepVotes.forEach(handler);
     stepVotes.clear();
     if (!controlQueue.isEmpty()) {
@@ -141,7 +170,7 @@ public final class WorkerInbox {
     for (PeerMessage message : batch.messages()) {
       (isQueuedAsVote(message, isLocal) ? votes : controlMessages).add(message);
     }
-    postPart(batch, votes, isLocal ? localVoteQueue : streamQueue);
+    postPart(batch, votes, isLocal ? localVoteQueue : pushedVoteQueue);
     postPart(batch, controlMessages, controlQueue);
   }
 
@@ -189,12 +218,15 @@ public final class WorkerInbox {
     return false;
   }
 
-  private void recordEntries(WorkerMessage.StreamEvents batch) {
+  private void recordPositions(WorkerMessage.StreamEvents batch) {
     for (StreamEvent event : batch.events()) {
       if (event instanceof StreamEvent.EntrySeen entry) {
         maxEntryPosition = Math.max(maxEntryPosition, entry.position());
+      } else if (event instanceof StreamEvent.WatermarkAdvanced watermark) {
+        maxEventPosition = Math.max(maxEventPosition, watermark.position());
       }
     }
+    maxEventPosition = Math.max(maxEventPosition, maxEntryPosition);
   }
 
   private void deliverStreamMessages(Consumer<WorkerMessage> handler, boolean hasAwaitedVote) {
@@ -202,8 +234,7 @@ public final class WorkerInbox {
     // Each link of a chain of votes takes a step, so a backlog waits until the chains have ended.
     long minPostedMicros = hasAwaitedVote ? startMicros - MIN_BACKLOG_MICROS : Long.MIN_VALUE;
     // The backlog grew during that wait. The batch limit excludes this growth, or a thread with
-    // long
-    // steps would process a backlog more slowly than live events.
+    // long steps would process a backlog more slowly than live events.
     long waitStartMicros = Math.min(voteWaitStartMicros, startMicros);
     long waitMicros = Math.min(startMicros - waitStartMicros, MAX_INPUT_MICROS);
     long minCountedMicros = waitMicros == 0 ? Long.MIN_VALUE : nextEventsMicros + waitMicros;
@@ -230,17 +261,40 @@ public final class WorkerInbox {
           nextEventsMicros = events.postedMicros();
           return;
         }
-        recordEntries(events);
+        recordPositions(events);
       }
       handler.accept(streamQueue.remove());
     }
+  }
+
+  private void deliverPushedVotes(Consumer<WorkerMessage> handler) {
+    boolean isEarly = false;
+    for (int count = 0; count < MAX_MESSAGES_PER_STEP && !isEarly; count++) {
+      WorkerMessage votes = pushedVoteQueue.peek();
+      if (votes == null) {
+        break;
+      }
+      isEarly = !streamQueue.isEmpty() && getFirstPosition(votes) > maxEventPosition;
+      if (!isEarly) {
+        handler.accept(pushedVoteQueue.remove());
+      }
+    }
+    if (hasEarlyVotes != isEarly) {
+      hasEarlyVotes = isEarly;
+    }
+  }
+
+  private static long getFirstPosition(WorkerMessage votes) {
+    PeerMessage first = ((WorkerMessage.PeerBatch) votes).messages().getFirst();
+    PartitionMessage content = ((PeerMessage.ForPartition) first).message();
+    return (content instanceof Vote vote ? vote.key() : ((ConditionalVote) content).key()).position();
   }
 
   private boolean exceedsSkew(long postedMicros) {
     for (int worker = 0; postedMicros != NO_EVENTS && worker < nodeInboxes.size(); worker++) {
       WorkerInbox inbox = nodeInboxes.get(worker);
       if (!inbox.equals(this) && inbox.nextEventsMicros < postedMicros - MAX_SKEW_MICROS) {
-        return true;
+        return monotonicClock.getAsLong() - postedMicros > MAX_SERVING_LAG_MICROS || isBacklogFull;
       }
     }
     return false;

@@ -1,4 +1,5 @@
 package com.nightjar.skyway.replica.worker;
+import org.junit.jupiter.params.provider.ValueSource;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -45,8 +46,9 @@ final class WorkerInboxTest {
     assertThat(deliverEventBatches(inbox)).isEqualTo(1 - expectedBatchCount);
   }
 
-  @Test
-  void delaysEventsAboveMaxSkewUntilOtherWorkerAdvances() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void delaysEventsAboveMaxSkewUntilOtherWorkerAdvances(boolean isFull) {
     WorkerInbox otherInbox = inboxes.getLast();
     for (int position = 0; position <= WorkerInbox.MAX_EVENT_BATCHES_PER_STEP; position++) {
       postEntry(otherInbox, position);
@@ -56,12 +58,32 @@ final class WorkerInboxTest {
     postEntry(inbox, 100);
     nowMicros++;
     postEntry(inbox, 101);
+    inbox.setBacklogFull(isFull);
+    nowMicros += isFull ? 0 : WorkerInbox.MAX_SERVING_LAG_MICROS + 1;
 
     assertThat(deliverEventBatches(inbox)).isOne();
     assertThat(inbox.hasDeliverableMessage()).isFalse();
     assertThat(deliverEventBatches(otherInbox)).isOne();
     assertThat(inbox.hasDeliverableMessage()).isTrue();
     assertThat(deliverEventBatches(inbox)).isOne();
+  }
+
+  @Test
+  void deliversPushedVoteInStepOfItsEntryWheneverItArrives() {
+    int stepCount = WorkerInbox.MAX_EVENT_BATCHES_PER_STEP;
+    for (int position = 1; position <= 3 * stepCount; position++) {
+      postEntry(inbox, position);
+    }
+    AttemptKey key = new AttemptKey(stepCount + 1, PLAN_ID);
+    Vote vote = new Vote(1, key, 0, true, false, false, Verdict.ADMITTED, Evidence.EMPTY, false);
+    inbox.postMessage(
+        new WorkerMessage.PeerBatch(1, true, List.of(new PeerMessage.ForPartition(0, vote))));
+
+    for (int expectedVoteCount : new int[] {0, 1, 0}) {
+      List<WorkerMessage> messages = new ArrayList<>();
+      inbox.deliverMessages(messages::add);
+      assertThat(messages).hasSize(stepCount + expectedVoteCount);
+    }
   }
 
   private void postEntry(WorkerInbox receiver, long position) {

@@ -72,6 +72,7 @@ final class WorkerTask implements StepScheduler.Task {
       listener.onVerdictsSent();
     }
     worker.flushOutput();
+    inbox.setBacklogFull(worker.isBacklogFull());
     snapshotInbox.deliverMessages(BATCH_BYTES_PER_STEP, this::receiveBatch);
     hasDeferredWork = worker.hasDeferredWork();
     listener.onStepEnd(this);

@@ -1,9 +1,9 @@
 package com.nightjar.skyway.simulator;
-import com.nightjar.skyway.model.ErrorCode;
 
 import static com.nightjar.skyway.simulator.ScriptedCluster.SECOND_MICROS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.replica.Acknowledgement;
 import com.nightjar.skyway.replica.Submission;
@@ -61,17 +61,27 @@ final class AcknowledgementScheduleTest {
     assertThat(electionExchanges)
         .filteredOn(exchange -> exchange.result == null)
         .hasSizeLessThanOrEqualTo(5)
-        .allMatch(exchange -> exchange.error != null && exchange.error.getCode() == ErrorCode.UNAVAILABLE);
+        .allMatch(exchange ->
+            exchange.error != null && exchange.error.getCode() == ErrorCode.UNAVAILABLE);
     electionExchanges.clear();
     assertThat(exchanges).allMatch(AcknowledgementScheduleTest::isAcknowledgedAtCommit);
   }
 
   private long getOwnBallot() {
-    return nodes.getLast().getProcess().getRegistry().getReport().replication().streams().getLast().ballot();
+    return nodes
+        .getLast()
+        .getProcess()
+        .getRegistry()
+        .getReport()
+        .replication()
+        .streams()
+        .getLast()
+        .ballot();
   }
 
   private static boolean isAcknowledgedAtCommit(History.Exchange<?, ?> exchange) {
-    return exchange.result != null && exchange.receiveMicros - exchange.sendMicros < MAX_COMMIT_MICROS;
+    return exchange.result != null
+        && exchange.receiveMicros - exchange.sendMicros < MAX_COMMIT_MICROS;
   }
 
   /** Sends plans for 15 s, and waits for their answers. */

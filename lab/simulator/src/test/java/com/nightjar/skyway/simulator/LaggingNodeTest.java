@@ -1,6 +1,4 @@
 package com.nightjar.skyway.simulator;
-import com.nightjar.skyway.model.Zones;
-import com.nightjar.skyway.model.Status;
 
 import static com.nightjar.skyway.simulator.ScriptedCluster.SECOND_MICROS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Reservation;
+import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Window;
+import com.nightjar.skyway.model.Zones;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -102,7 +102,8 @@ final class LaggingNodeTest {
     startCluster(1, 4, 4);
     sendPlans(1);
     long cell = script.getCell(0);
-    int partition = script.cluster.getAirspace().getShardMap().getPartition(Zones.getCellZone(cell));
+    int partition =
+        script.cluster.getAirspace().getShardMap().getPartition(Zones.getCellZone(cell));
     // The workers follow the protocol and disk threads.
     SimulatedThread busyThread = node.getProcess().listThreads().get(2 + (partition + 1) % 4);
     busyThread.repeatTask(1, () -> busyThread.stallFor(isLoadStopped ? 0 : 200_000));

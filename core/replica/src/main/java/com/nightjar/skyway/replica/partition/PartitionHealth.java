@@ -1,11 +1,11 @@
 package com.nightjar.skyway.replica.partition;
-import com.nightjar.skyway.replica.status.PartitionProgress;
 
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.replica.NodeStatus;
 import com.nightjar.skyway.replica.status.ClockLag;
+import com.nightjar.skyway.replica.status.PartitionProgress;
 import com.nightjar.skyway.replica.status.SequencerReport;
 import com.nightjar.skyway.replica.status.StatusRegistry;
 import java.util.function.LongSupplier;

@@ -74,8 +74,8 @@ final class VoteTransport {
   private int askedRegion;
 
   /**
-   * When the last received events were posted. A pushed vote waits for the events of its position, so it
-   * is late only by this clock, which does not advance while those wait for CPU time.
+   * When the last received events were posted. A pushed vote waits for the events of its position,
+   * so it is late only by this clock, which does not advance while those wait for CPU time.
    */
   private long lastPostedMicros;
 
@@ -226,7 +226,10 @@ final class VoteTransport {
     int requestCount = 0;
     int scannedCount = 0;
     for (SharedAttempt shared : tally.listAttempts()) {
-      if (!shared.isFinal && shared.attempt != null && lastPostedMicros - shared.entryPostedMicros >= REQUEST_INTERVAL_MICROS && nowMicros >= shared.nextRequestMicros) {
+      if (!shared.isFinal
+          && shared.attempt != null
+          && lastPostedMicros - shared.entryPostedMicros >= REQUEST_INTERVAL_MICROS
+          && nowMicros >= shared.nextRequestMicros) {
         shared.nextRequestMicros = nowMicros + REQUEST_INTERVAL_MICROS;
         requestMissingVotes(shared, true);
         requestCount++;

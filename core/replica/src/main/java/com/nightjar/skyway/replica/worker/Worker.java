@@ -1,5 +1,4 @@
 package com.nightjar.skyway.replica.worker;
-import com.nightjar.skyway.replica.status.PartitionProgress;
 
 import com.nightjar.skyway.model.MalformedDataException;
 import com.nightjar.skyway.model.PlanId;
@@ -34,6 +33,7 @@ import com.nightjar.skyway.replica.peer.Outbox;
 import com.nightjar.skyway.replica.peer.ShardDirectory;
 import com.nightjar.skyway.replica.status.Counter;
 import com.nightjar.skyway.replica.status.Counters;
+import com.nightjar.skyway.replica.status.PartitionProgress;
 import com.nightjar.skyway.replica.status.SequencerReport;
 import com.nightjar.skyway.replica.status.StatusRegistry;
 import com.nightjar.skyway.replica.status.WorkerStatistics;

@@ -1,5 +1,4 @@
 package com.nightjar.skyway.replica.worker;
-import com.nightjar.skyway.replica.status.PartitionProgress;
 
 import com.nightjar.skyway.replica.message.ConditionalVote;
 import com.nightjar.skyway.replica.message.PartitionMessage;
@@ -7,6 +6,7 @@ import com.nightjar.skyway.replica.message.PeerMessage;
 import com.nightjar.skyway.replica.message.StreamEvent;
 import com.nightjar.skyway.replica.message.Vote;
 import com.nightjar.skyway.replica.message.WorkerMessage;
+import com.nightjar.skyway.replica.status.PartitionProgress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -18,8 +18,9 @@ import java.util.function.Supplier;
  * The queues of one {@link Worker}, and the choice of each step's input. Any thread may post, and
  * only the worker's thread delivers.
  *
- * <p>Only the stream queue and the votes on its events grow with a node's lag. No message that finishes started work waits behind
- * them, so a plan takes equally long from its first event to its verdict at any lag.
+ * <p>Only the stream queue and the votes on its events grow with a node's lag. No message that
+ * finishes started work waits behind them, so a plan takes equally long from its first event to its
+ * verdict at any lag.
  */
 public final class WorkerInbox {
   /**
@@ -287,7 +288,8 @@ public final class WorkerInbox {
   private static long getFirstPosition(WorkerMessage votes) {
     PeerMessage first = ((WorkerMessage.PeerBatch) votes).messages().getFirst();
     PartitionMessage content = ((PeerMessage.ForPartition) first).message();
-    return (content instanceof Vote vote ? vote.key() : ((ConditionalVote) content).key()).position();
+    return (content instanceof Vote vote ? vote.key() : ((ConditionalVote) content).key())
+        .position();
   }
 
   private boolean exceedsSkew(long postedMicros) {

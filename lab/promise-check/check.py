@@ -289,9 +289,8 @@ class Checker:
         if plan.flight_end_seconds <= self.get_wall_seconds(time):
             return "ended" if plan.layers else "no_reservations"
         resources = [resource for resource in plan.layers if resource[1] >= self.get_slot(time)]
-        closed = self.history.find_closed_triples(resources, includes, [plan_id])
-        is_closed = any(layer in plan.layers[cell, slot] for cell, slot, layer in closed)
-        if is_closed and not plan.is_emergency:
+        closed = self.history.find_closed_triples(resources, includes, [plan_id], plan.is_bound_by)
+        if any(layer in plan.layers[cell, slot] for cell, slot, layer in closed):
             return "closed"
         if self.get_wall_seconds(time) <= plan.clearance_seconds:
             return "too_early"
@@ -390,9 +389,10 @@ class Checker:
         return {
             plan_id
             for resource in closure.constraints
-            if resource[1] >= first_slot and (layers := find_closed_layers([closure], resource))
+            if resource[1] >= first_slot and find_closed_layers([closure], resource)
             for plan_id in self.history.admitted_ids_by_resource[resource]
-            if layers.intersection(self.history.plans[plan_id].layers.get(resource, ()))
+            if (flight := self.history.plans[plan_id]).layers.get(resource, set())
+            & find_closed_layers([closure], resource, flight.lacks_permit)
         }
 
     def is_late_withdrawal(self, plan, time):

@@ -17,6 +17,7 @@ class PlanGenerator:
         self.plan_count = 0
         self.is_old_release = False
         self.has_added_network = True
+        self.has_permits = False
 
     def get_newest_start(self):
         return self.base_seconds + self.plan_count * SLOT_SECONDS // PLANS_PER_SLOT
@@ -54,6 +55,9 @@ class PlanGenerator:
             constraint["limit"] = random.randint(0, 4)
         if (kind == "capacity_cap" or (kind == "freeze" and not self.is_old_release)) and random.random() < 0.5:
             constraint["layers"] = self.choose_layers()
+        if kind == "freeze" and self.has_permits and random.random() < 0.6:
+            constraint["exempt_operators"] = random.sample(["acme", "bolt", "authority"], random.randint(0, 2))
+            constraint["binds_emergencies"] = random.random() < 0.5
         return constraint
 
     def create_large_component(self, operator):

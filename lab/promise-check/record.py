@@ -46,6 +46,7 @@ async def record_history(options, cluster, history):
     )
     load = Load(cluster, history, Random(options.seed))
     load.generator.is_old_release = bool(options.upgrade_from)
+    load.generator.has_permits = not options.upgrade_from
     load.generator.has_added_network = ADDED_NETWORK in cluster.network_names
     changes = Changes(load)
     faults = LayoutFaults(changes, Random(options.seed))

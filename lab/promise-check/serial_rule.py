@@ -38,6 +38,7 @@ class Plan:
         self.clearance_seconds = -CLEARANCE_LEAD_SECONDS + min(
             (datetime.fromisoformat(item["start"]).timestamp() for item in content.get("reservations", [])), default=0
         )
+        self.operator = content.get("operator")
         self.spared_ids = set(self.target_ids if content.get("unless_started") else ())
         self.spared_ids -= set(content.get("unless_started_except", ()))
         self.flight_end_seconds = max(
@@ -60,6 +61,12 @@ class Plan:
             for resource in itertools.product(names, list_slots(constraint)):
                 self.constraints[resource].append(constraint)
         self.resources = {*self.layers, *self.reserved_corridors, *self.constraints}
+
+    def lacks_permit(self, closure):
+        return self.operator not in closure.get("exempt_operators", ())
+
+    def is_bound_by(self, closure):
+        return self.lacks_permit(closure) and (not self.is_emergency or closure.get("binds_emergencies", False))
 
 
 class Rules(Plan):
@@ -109,10 +116,10 @@ def exceeds_capacity(plans, resource, layer):
     )
 
 
-def find_closed_layers(plans, resource):
-    """Returns the layers under a freeze or a capacity cap of 0."""
+def find_closed_layers(plans, resource, is_selected=lambda _: True):
+    """Returns the layers under the selected freezes and capacity caps of 0."""
     zero_caps = [cap for cap in list_constraints(plans, resource, "capacity_cap") if cap["limit"] == 0]
-    return set().union(*map(get_layers, zero_caps + list_constraints(plans, resource, "freeze")))
+    return set().union(*map(get_layers, filter(is_selected, zero_caps + list_constraints(plans, resource, "freeze"))))
 
 
 def violates_freeze(plan, targets, freeze, resource):
@@ -120,7 +127,7 @@ def violates_freeze(plan, targets, freeze, resource):
         return bool(get_layers(freeze).intersection(item.layers.get(resource, ())))
 
     is_held = plan.rule_version == 2 and any(item.units >= plan.units and is_under_freeze(item) for item in targets)
-    return is_under_freeze(plan) and not plan.is_emergency and not is_held
+    return is_under_freeze(plan) and plan.is_bound_by(freeze) and not is_held
 
 
 def holds_under_assignment(constraint, open_corridors):
@@ -270,9 +277,11 @@ class SerialHistory:
                     entries.append((*resource, layer, units, min(list_limits(plans, resource, layer))))
         return sorted(entries)
 
-    def find_closed_triples(self, resources, includes, omitted_ids=()):
+    def find_closed_triples(self, resources, includes, omitted_ids=(), is_selected=lambda _: True):
         return {
             (*resource, layer)
             for resource in resources
-            for layer in find_closed_layers(self.list_active_plans(resource, includes, omitted_ids), resource)
+            for layer in find_closed_layers(
+                self.list_active_plans(resource, includes, omitted_ids), resource, is_selected
+            )
         }

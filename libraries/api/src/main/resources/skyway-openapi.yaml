@@ -706,10 +706,12 @@ components:
         units: {type: integer, minimum: 1, maximum: 1000, default: 1}
         noise_db: {type: integer, minimum: 0, maximum: 120, description: Absent means the airspace's default_noise_db.}
         emergency:
-          description: Exempts the plan from freezes, noise caps and capacity caps of 0. Needs scope emergency.
+          description: Exempts the plan from noise caps, capacity caps of 0, and freezes without binds_emergencies. Needs scope emergency.
           type: boolean
           default: false
         exit: {$ref: "#/components/schemas/Exit"}
+        aircraft_id: {type: string, maxLength: 128, description: A registration or serial number. Other operators do not see it.}
+        contact: {type: string, maxLength: 128, description: Whom to call in an incident. Other operators do not see it.}
         amendment:
           description: The request of POST /v1/plans/{id}/amend that created the plan. Omit it from a plan that you change.
           type: object
@@ -823,7 +825,7 @@ components:
       description: >-
         capacity_cap takes cells, limit and optionally layers; noise_cap takes cells and limit_db;
         corridor_closure and corridor_access take corridors and optionally at_least; freeze takes cells and
-        optionally layers. Without end, a constraint lasts until its plan is replaced.
+        optionally layers, exempt_operators and binds_emergencies. Without end, a constraint lasts until its plan is replaced.
       type: object
       additionalProperties: false
       required: [type, start]
@@ -839,6 +841,12 @@ components:
         at_least: {type: integer, minimum: 1}
         schedule: {$ref: "#/components/schemas/Schedule"}
         reason: {type: string, maxLength: 512, description: Text that every operator can read.}
+        exempt_operators:
+          description: The operators whose flights pass the freeze. Each sees only itself here.
+          type: array
+          maxItems: 1000
+          items: {$ref: "#/components/schemas/Label"}
+        binds_emergencies: {type: boolean}
     Schedule:
       description: Limits a cap or a freeze to weekly periods of local time.
       type: object
@@ -984,6 +992,8 @@ components:
           start: {$ref: "#/components/schemas/Time"}
           end: {$ref: "#/components/schemas/Time"}
           reason: {type: string}
+          exempt: {type: boolean, description: The caller's operator has a permit.}
+          binds_emergencies: {type: boolean}
     OccupancyAnswer:
       type: object
       required: [entries, closed, applied_set]

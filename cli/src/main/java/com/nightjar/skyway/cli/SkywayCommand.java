@@ -27,6 +27,7 @@ import com.nightjar.skyway.cli.user.OccupancyCommand;
 import com.nightjar.skyway.cli.user.OperatorCommand;
 import com.nightjar.skyway.cli.user.OrderCommand;
 import com.nightjar.skyway.cli.user.Output;
+import com.nightjar.skyway.cli.user.PermitCommand;
 import com.nightjar.skyway.cli.user.QuarantineCommand;
 import com.nightjar.skyway.cli.user.StatusCommand;
 import com.nightjar.skyway.cli.user.SubmitCommand;
@@ -79,6 +80,7 @@ public final class SkywayCommand {
           CheckCertificateCommand.class,
           CloseAreaCommand.class,
           ZonesCommand.class,
+          PermitCommand.class,
           InquiryCommand.class,
           QuarantineCommand.class,
           ClusterCommand.class,

@@ -9,6 +9,7 @@ import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Noise;
+import com.nightjar.skyway.model.Permits;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.RequestException;
@@ -29,9 +30,16 @@ final class AreaClosure {
   private final String reference;
   private final CellSet cells;
   private final Window window;
+  private final Permits permits;
 
   AreaClosure(
-      SkywayClient client, String operator, String reference, CellSet cells, Window window) {
+      SkywayClient client,
+      String operator,
+      String reference,
+      CellSet cells,
+      Window window,
+      Permits permits) {
+    this.permits = permits;
     this.client = client;
     this.operator = operator;
     this.reference = reference;
@@ -43,7 +51,10 @@ final class AreaClosure {
   PlanAnswer freezeArea(String reason) {
     Constraint freeze =
         new Constraint.Freeze(
-            new Constraint.Terms(window, null, reason), cells, Constraint.Freeze.ALL_LAYERS);
+            new Constraint.Terms(window, null, reason),
+            cells,
+            Constraint.Freeze.ALL_LAYERS,
+            permits);
     Plan plan =
         new Plan(
             operator, reference, 1, Noise.UNSTATED, false, List.of(), List.of(freeze), List.of());
@@ -72,8 +83,8 @@ final class AreaClosure {
   }
 
   /**
-   * Returns the active plans in the area. After the freeze only emergencies and amendments can
-   * join.
+   * Returns the active plans in the area. After the freeze only emergencies, exempt flights and
+   * amendments can join.
    */
   List<ListedPlan> listActivePlans() {
     long startNanos =
@@ -87,9 +98,10 @@ final class AreaClosure {
         cells, new Window(startNanos, window.endNanos()), AreaSelection.CELLS);
   }
 
-  boolean reservesArea(ListedPlan listed) {
-    return Objects.requireNonNull(listed.plan()).reservations().stream()
-        .anyMatch(reservation -> overlapsArea(reservation.cells(), reservation.window()));
+  boolean reservesAreaWithoutPermit(ListedPlan listed) {
+    return !permits.exemptsOperator(listed.operator())
+        && Objects.requireNonNull(listed.plan()).reservations().stream()
+            .anyMatch(reservation -> overlapsArea(reservation.cells(), reservation.window()));
   }
 
   boolean freezesArea(ListedPlan listed) {

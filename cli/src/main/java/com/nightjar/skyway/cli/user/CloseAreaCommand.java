@@ -5,8 +5,10 @@ import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.cli.ConnectionOptions;
 import com.nightjar.skyway.cli.user.Withdrawals.FlightState;
 import com.nightjar.skyway.client.SkywayClient;
+import com.nightjar.skyway.model.Aircraft;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Cells;
+import com.nightjar.skyway.model.Permits;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.server.security.Scope;
@@ -37,7 +39,11 @@ public final class CloseAreaCommand implements Callable<Integer> {
   private static final int MAX_ROUND_COUNT = 20;
 
   private record Flight(
-      PlanId id, @Nullable String operator, @Nullable String reference, FlightState state) {}
+      PlanId id,
+      @Nullable String operator,
+      @Nullable String reference,
+      FlightState state,
+      @Nullable Aircraft aircraft) {}
 
   private record Freeze(PlanId id, @Nullable String operator, @Nullable String reference) {}
 
@@ -73,6 +79,18 @@ public final class CloseAreaCommand implements Callable<Integer> {
       description = "Why the area is closed. Every operator can read it.")
   private String reason = "";
 
+  @Option(
+      names = "--exempt",
+      paramLabel = "OPERATOR",
+      description =
+          "An operator that may fly in the area. Its flights are neither listed nor withdrawn. Repeatable.")
+  private List<String> exemptOperators = new ArrayList<>();
+
+  @Option(
+      names = "--bind-emergencies",
+      description = "Keep other operators' emergencies out too, and deny their clearances.")
+  private boolean bindsEmergencies;
+
   @Spec private CommandSpec spec;
   @Mixin private WindowOptions times;
   @Mixin private AreaOptions area;
@@ -102,7 +120,8 @@ public final class CloseAreaCommand implements Callable<Integer> {
               Objects.requireNonNullElse(
                   reference, "closure " + Cells.formatCell(cells.getCell(0))),
               cells,
-              window);
+              window,
+              new Permits(exemptOperators, bindsEmergencies));
       PlanAnswer freeze = closure.freezeArea(reason);
       Window frozen = Objects.requireNonNull(freeze.plan()).constraints().getFirst().window();
       try {
@@ -143,7 +162,8 @@ public final class CloseAreaCommand implements Callable<Integer> {
     for (int round = 1; round <= MAX_ROUND_COUNT; round++) {
       List<ListedPlan> flights =
           plans.stream()
-              .filter(plan -> closure.reservesArea(plan) && !flightById.containsKey(plan.id()))
+              .filter(plan ->
+                  closure.reservesAreaWithoutPermit(plan) && !flightById.containsKey(plan.id()))
               .toList();
       List<ListedPlan> candidates =
           flights.stream().filter(flight -> isWithdrawing && !isEmergency(flight)).toList();
@@ -164,7 +184,13 @@ public final class CloseAreaCommand implements Callable<Integer> {
                   .formatted(flight.id()));
         }
         flightById.put(
-            flight.id(), new Flight(flight.id(), flight.operator(), flight.reference(), state));
+            flight.id(),
+            new Flight(
+                flight.id(),
+                flight.operator(),
+                flight.reference(),
+                state,
+                Objects.requireNonNull(flight.plan()).options().aircraft()));
       }
       if (!states.containsValue(FlightState.REPLACED)) {
         return List.copyOf(flightById.values());
@@ -198,11 +224,10 @@ public final class CloseAreaCommand implements Callable<Integer> {
               .formatted(freeze.id(), PlanText.formatLabel(freeze.operator(), freeze.reference())));
     }
     lines.add("flights in the area: " + report.flights().size());
-    report
-        .flights()
-        .forEach(flight ->
-            lines.add(
-                flight.state().describeFlight(flight.id(), flight.operator(), flight.reference())));
+    for (Flight flight : report.flights()) {
+      lines.add(flight.state().describeFlight(flight.id(), flight.operator(), flight.reference()));
+      lines.addAll(PlanText.describeAircraft(flight.aircraft()));
+    }
     if (!isWithdrawing
         && report.flights().stream().anyMatch(flight -> flight.state() == FlightState.ACTIVE)) {
       lines.add(

@@ -15,6 +15,7 @@ import com.nightjar.skyway.importer.Importer;
 import com.nightjar.skyway.importer.Margins;
 import com.nightjar.skyway.importer.MissionOptions;
 import com.nightjar.skyway.importer.VerticalSpeeds;
+import com.nightjar.skyway.model.Aircraft;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.AirspaceConfig;
 import com.nightjar.skyway.model.Noise;
@@ -145,6 +146,18 @@ public final class ImportCommand implements Callable<Integer> {
   private boolean isEmergency;
 
   @Option(
+      names = "--aircraft-id",
+      paramLabel = "TEXT",
+      description = "The registration of the aircraft. Other operators do not see it.")
+  private String aircraftId = "";
+
+  @Option(
+      names = "--contact",
+      paramLabel = "TEXT",
+      description = "Whom to call in an incident. Other operators do not see it.")
+  private String contact = "";
+
+  @Option(
       names = "--starts-in-air",
       description = "Omit the take-off, for a diversion with 'skyway amend --route'.")
   private boolean startsInAir;
@@ -235,6 +248,7 @@ public final class ImportCommand implements Callable<Integer> {
             isEmergency,
             plan.reservations(),
             plan.constraints(),
-            plan.replaces());
+            plan.replaces(),
+            Plan.Options.DEFAULT.withAircraft(Aircraft.createIfStated(aircraftId, contact)));
   }
 }

@@ -1,14 +1,18 @@
 package com.nightjar.skyway.cli.user;
 
 import com.nightjar.skyway.api.ListedPlan;
+import com.nightjar.skyway.api.ListingAnswer;
 import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.cli.ConnectionOptions;
 import com.nightjar.skyway.cli.UsageException;
 import com.nightjar.skyway.client.SkywayClient;
+import com.nightjar.skyway.model.Closures;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.References;
 import com.nightjar.skyway.model.RequestException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -80,16 +84,11 @@ final class PlanSelector {
 
   /** Returns at least one plan, or raises {@link RequestException}. */
   List<PlanAnswer> readPlans(SkywayClient client, ConnectionOptions connection) {
-    if (ids.isEmpty() == (reference == null)) {
-      throw new UsageException("expected either plan ids or --reference");
-    }
+    List<PlanId> statedIds = parseIds();
     if (reference == null) {
-      return ids.stream().map(UsageException::parseId).distinct().map(client::readPlan).toList();
+      return statedIds.stream().map(client::readPlan).toList();
     }
-    String owner = operator != null ? operator : connection.findTokenSubject();
-    if (owner == null) {
-      throw new UsageException("--reference needs --operator or a token");
-    }
+    String owner = getOwner(connection);
     List<ListedPlan> plans = client.findPlans(owner, reference);
     if (plans.isEmpty()) {
       boolean hasArchive = client.listRetainedHistory(null, 1).archivedThrough() != null;
@@ -99,5 +98,51 @@ final class PlanSelector {
               .formatted(owner, reference, hasArchive ? ", unless it is in the archive" : ""));
     }
     return plans.stream().map(plan -> client.readPlan(plan.id())).toList();
+  }
+
+  /** Returns the stated ids, or the active closures with the reference and their parts. */
+  List<PlanId> listClosureIds(SkywayClient client, ConnectionOptions connection) {
+    List<PlanId> closureIds = new ArrayList<>(parseIds());
+    if (reference == null) {
+      return closureIds;
+    }
+    String owner = getOwner(connection);
+    long nowNanos = Instant.EPOCH.until(client.readServiceTime()).toNanos();
+    String after = null;
+    do {
+      ListingAnswer page = client.listUnreplacedPlans(owner, after);
+      page.plans().stream()
+          .filter(listed ->
+              reference.equals(listed.reference())
+                  || reference.equals(References.removePartNumber(listed.reference())))
+          .filter(listed ->
+              Closures.listClosures(Objects.requireNonNull(listed.plan())).stream()
+                  .anyMatch(closure ->
+                      client.getAirspace().alignWindow(closure.window()).endNanos() > nowNanos))
+          .forEach(listed -> closureIds.add(listed.id()));
+      after = page.nextAfter();
+    } while (after != null);
+    if (closureIds.isEmpty()) {
+      throw new RequestException(
+          ErrorCode.NOT_FOUND,
+          "operator \"%s\" has no active closure with reference \"%s\""
+              .formatted(owner, reference));
+    }
+    return closureIds;
+  }
+
+  private List<PlanId> parseIds() {
+    if (ids.isEmpty() == (reference == null)) {
+      throw new UsageException("expected either plan ids or --reference");
+    }
+    return ids.stream().map(UsageException::parseId).distinct().toList();
+  }
+
+  private String getOwner(ConnectionOptions connection) {
+    String owner = operator != null ? operator : connection.findTokenSubject();
+    if (owner == null) {
+      throw new UsageException("--reference needs --operator or a token");
+    }
+    return owner;
   }
 }

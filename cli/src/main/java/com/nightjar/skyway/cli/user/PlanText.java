@@ -5,8 +5,11 @@ import com.nightjar.skyway.api.ConflictAnswer;
 import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.Rfc3339;
+import com.nightjar.skyway.model.Aircraft;
 import com.nightjar.skyway.model.Cells;
+import com.nightjar.skyway.model.Closures;
 import com.nightjar.skyway.model.Constraint;
+import com.nightjar.skyway.model.Permits;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.WeeklySchedule;
@@ -119,11 +122,15 @@ final class PlanText {
     plan.constraints().stream()
         .collect(
             Collectors.groupingBy(
-                constraint -> describeConstraint(constraint) + describeTerms(constraint.terms()),
+                constraint ->
+                    describeConstraint(constraint)
+                        + describePermits(Closures.getPermits(constraint))
+                        + describeTerms(constraint.terms()),
                 TreeMap::new,
                 Collectors.counting()))
         .forEach((text, count) ->
             lines.add("  " + text + (count == 1 ? "" : " (%d times)".formatted(count))));
+    lines.addAll(describeAircraft(plan.options().aircraft()));
     if (plan.isContingency()) {
       lines.add("  CONTINGENCY of flight " + plan.options().contingencyFor());
     }
@@ -155,6 +162,21 @@ final class PlanText {
                   corridor.atLeast(),
                   corridor.corridors());
     };
+  }
+
+  /** Returns one line, or none. Control characters could forge further lines. */
+  static List<String> describeAircraft(@Nullable Aircraft aircraft) {
+    return aircraft == null
+        ? List.of()
+        : List.of(
+            "  aircraft \"%s\", contact \"%s\""
+                .formatted(aircraft.id(), aircraft.contact())
+                .replaceAll("\\p{Cc}", "?"));
+  }
+
+  private static String describePermits(Permits permits) {
+    return (permits.bindsEmergencies() ? ", also for emergencies" : "")
+        + (permits.exemptOperators().isEmpty() ? "" : ", except for " + permits.exemptOperators());
   }
 
   private static String describeTerms(Constraint.Terms terms) {

@@ -255,6 +255,8 @@ class EveryCommandTest {
     double[][][] rings = {{{7, 46}, {7.01, 46}, {7, 46.01}, {7, 46}}};
     writeJson("zones.json", Map.of("type", "Polygon", "coordinates", rings));
     runOnCluster(0, "zones sync $/zones.json --operator=acme --source=ch", "zones/ch/area");
+    runOnCluster(
+        0, "permit --operator=acme --reference=zones/ch/area --grant=bolt", "except for [bolt]");
     importFlight("third", "+30m");
     runOnCluster(0, "submit $/third.json --max-delay-s=600", "admitted");
     runOnCluster(

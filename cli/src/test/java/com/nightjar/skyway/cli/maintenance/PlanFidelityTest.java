@@ -3,11 +3,13 @@ package com.nightjar.skyway.cli.maintenance;
 import static com.nightjar.skyway.cli.maintenance.TestCluster.createFlight;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nightjar.skyway.model.Aircraft;
 import com.nightjar.skyway.model.Amendment;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.FreezeExit;
+import com.nightjar.skyway.model.Permits;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanAnnotations;
 import com.nightjar.skyway.model.PlanCodec;
@@ -74,7 +76,8 @@ class PlanFidelityTest extends ArchiveFixture {
                 null,
                 true,
                 List.of(new Reservation(getCells(3), 1, createWindow(0)))),
-            createAnnotations());
+            createAnnotations(),
+            new Aircraft("N123AB", "+1 555 0100"));
     RuleEdit edit = new RuleEdit(9L, List.of(), CellSet.of(), List.of(), List.of(), null);
     return List.of(
         new Plan(
@@ -107,6 +110,13 @@ class PlanFidelityTest extends ArchiveFixture {
             List.of(new Constraint.Freeze(createWindow(60), getCells(3))),
             List.of(),
             new Plan.Options(RuleVersion.DEFAULT, null, flown.getId(), false)),
+        createFlight("permits", 3, createWindow(60))
+            .withEffects(
+                List.of(),
+                List.of(
+                    new Constraint.Freeze(createWindow(60), getCells(4))
+                        .withPermits(new Permits(List.of("bolt"), true))),
+                List.of()),
         new ConfigurationChange(0, edit).toPlan("acme", "change"));
   }
 

@@ -3,6 +3,8 @@ package com.nightjar.skyway.cli.user;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.nightjar.skyway.api.FeedEvent;
+import com.nightjar.skyway.client.Feed;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.Amendments;
 import com.nightjar.skyway.model.CellSet;
@@ -159,5 +161,10 @@ abstract class AbstractFlightClusterTest {
             .toList();
     return new Plan(
         "operator-" + latitude, "route", 4, Noise.UNSTATED, false, route, List.of(), List.of());
+  }
+
+  static FeedEvent takePlanEvent(Feed feed) throws InterruptedException {
+    FeedEvent event = feed.takeEvent();
+    return event.plan() == null ? takePlanEvent(feed) : event;
   }
 }

@@ -11,6 +11,7 @@ import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.Permits;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Reservation;
@@ -297,7 +298,8 @@ class ExitCodeClusterTest {
             "authority",
             "closure",
             flight.reservations().getFirst().cells(),
-            window)
+            window,
+            Permits.NONE)
         .listActivePlans().stream().map(ListedPlan::id).toList();
   }
 

@@ -10,6 +10,7 @@ import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.cli.CommandResult;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.Permits;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
@@ -338,10 +339,15 @@ class UserCommandsTest {
                   .toArray());
       AreaClosure closure =
           new AreaClosure(
-              authority, "authority", "race", cells, flights.getFirst().findEnclosingWindow());
+              authority,
+              "authority",
+              "race",
+              cells,
+              flights.getFirst().findEnclosingWindow(),
+              Permits.NONE);
       List<PlanId> freezes = List.of(closure.freezeArea("").id());
       List<ListedPlan> listed =
-          closure.listActivePlans().stream().filter(closure::reservesArea).toList();
+          closure.listActivePlans().stream().filter(closure::reservesAreaWithoutPermit).toList();
       List<PlanId> cancelled = Stream.of(3, 200, 299).map(index -> listed.get(index).id()).toList();
       assertThat(
               operator
@@ -357,7 +363,7 @@ class UserCommandsTest {
                       cancelled.contains(id)
                           ? Withdrawals.FlightState.REPLACED
                           : Withdrawals.FlightState.WITHDRAWN));
-      assertThat(closure.listActivePlans()).noneMatch(closure::reservesArea);
+      assertThat(closure.listActivePlans()).noneMatch(closure::reservesAreaWithoutPermit);
       authority.submitPlan(CancelCommand.createCancellation("authority", "reopen", freezes));
       assertThat(closure.freezeArea("").id()).isNotIn(freezes);
     }

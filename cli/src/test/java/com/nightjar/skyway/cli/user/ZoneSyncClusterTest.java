@@ -237,11 +237,6 @@ class ZoneSyncClusterTest extends AbstractFlightClusterTest {
     }
   }
 
-  private static FeedEvent takePlanEvent(Feed feed) throws InterruptedException {
-    FeedEvent event = feed.takeEvent();
-    return event.plan() == null ? takePlanEvent(feed) : event;
-  }
-
   private CommandResult runSync(String operator, String file) throws IOException {
     return runSync(operator, file, _ -> {}, "--source=ch");
   }

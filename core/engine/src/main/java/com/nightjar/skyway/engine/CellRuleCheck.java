@@ -210,7 +210,10 @@ final class CellRuleCheck {
         resources.tileTable.listConstraints(tile, mask, startSlot, endSlot);
     if (!constraints.isEmpty()) {
       evaluation.addCost(constraints.size());
-      constraints.removeIf(other -> other.rule() != rule || other.handle() == evaluation.handle);
+      constraints.removeIf(other ->
+          other.rule() != rule
+              || other.handle() == evaluation.handle
+              || evaluation.footprint.passesFreeze(other));
     }
     ownCaps.addCaps(tile, constraints);
     return constraints;

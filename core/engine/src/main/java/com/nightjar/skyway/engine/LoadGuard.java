@@ -132,7 +132,7 @@ final class LoadGuard {
       if (constraint.rule() == Rule.CAPACITY) {
         safeUnits = Math.min(safeUnits, constraint.limit());
         attempt.overlapsCapacityCap = true;
-      } else {
+      } else if (!footprint.passesFreeze(constraint)) {
         ruleMask |= getRuleBit(constraint.rule());
       }
     }

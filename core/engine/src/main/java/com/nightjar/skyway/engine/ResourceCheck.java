@@ -70,7 +70,8 @@ final class ResourceCheck {
   void checkResource(Resource resource, long ownLoad, List<TileConstraint> constraints) {
     checkDemand(
         resource,
-        CellDemand.ofLoad(ownLoad, evaluation.footprint.isExemptFromClosures()),
+        CellDemand.ofLoad(
+            ownLoad, rule != Rule.FREEZE && evaluation.footprint.isExemptFromClosures()),
         constraints);
   }
 

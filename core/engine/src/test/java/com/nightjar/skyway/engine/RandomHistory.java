@@ -130,7 +130,7 @@ final class RandomHistory {
     }
     Plan plan =
         new Plan(
-            "acme",
+            RandomPlans.selectOperator(planCount),
             "plan-" + planCount++,
             random.nextInt(4) == 0 ? 1 + random.nextInt(3) : 1,
             random.nextInt(4) == 0 ? Noise.SILENT : 55 + random.nextInt(8),
@@ -238,7 +238,8 @@ final class RandomHistory {
           new Constraint.Freeze(
               terms,
               chooseCells(3),
-              random.nextBoolean() ? chooseLayers() : Constraint.Freeze.ALL_LAYERS);
+              random.nextBoolean() ? chooseLayers() : Constraint.Freeze.ALL_LAYERS,
+              RandomPlans.selectPermits(planCount));
       default ->
           new Constraint.CorridorConstraint(
               window, random.nextInt(3) > 0, names, 1 + random.nextInt(names.size()));

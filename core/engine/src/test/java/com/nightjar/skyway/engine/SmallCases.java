@@ -19,6 +19,7 @@ import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.Evidence;
 import com.nightjar.skyway.model.FreezeExit;
 import com.nightjar.skyway.model.Noise;
+import com.nightjar.skyway.model.Permits;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
@@ -93,8 +94,8 @@ public final class SmallCases {
   private SmallCases() {}
 
   /**
-   * Returns the targets first, then the plans with one effect, an emergency, an amendment and an
-   * exit.
+   * Returns the targets first, then the plans with one effect, an emergency, a permit and its
+   * flight, an amendment and an exit.
    */
   public static List<Plan> listAllPlans() {
     List<Plan> plans = new ArrayList<>(TARGETS);
@@ -102,6 +103,12 @@ public final class SmallCases {
     List<PlanId> targets = List.of(getTargetId(0));
     List<Reservation> bothLayers = List.of(new Reservation(getCells(0), 3, WINDOW));
     plans.add(new Plan("acme", "emergency", 3, 90, true, bothLayers, List.of(), List.of()));
+    plans.add(new Plan("bolt", "permitted", 1, 57, false, bothLayers, List.of(), List.of()));
+    plans.add(
+        createConstraintPlan(
+            "permits",
+            new Constraint.Freeze(WINDOW, getCells(0))
+                .withPermits(new Permits(List.of("bolt"), true))));
     plans.add(new Plan("acme", "amendment", 2, 57, false, bothLayers, List.of(), targets));
     plans.add(
         new Plan(

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Builds the plans that change one version of a flight. Each keeps the flight's operator, units,
- * noise, emergency status, exit and constraints, and omits the slots that have passed.
+ * noise, emergency status, aircraft, exit and constraints, and omits the slots that have passed.
  *
  * <p>A plan is a pure function of the version and the request, and that function must never change:
  * a resent request would get another id, and its client would apply the change a second time.
@@ -211,7 +211,8 @@ public final class Amendments {
         List.of(flightId),
         new Plan.Options(
                 RuleVersion.DEFAULT, remainder.isEmpty() ? null : selectExit(exit), null, false)
-            .withAmendment(amendment));
+            .withAmendment(amendment)
+            .withAircraft(remainder.isEmpty() ? null : flight.options().aircraft()));
   }
 
   private @Nullable FreezeExit selectExit(@Nullable FreezeExit stated) {

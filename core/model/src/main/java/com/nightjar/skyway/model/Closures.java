@@ -1,6 +1,7 @@
 package com.nightjar.skyway.model;
 
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,22 @@ public final class Closures {
       case Constraint.CapacityCap cap when cap.limit() == 0 -> cap.layerMask();
       default -> 0;
     };
+  }
+
+  /** Returns the permits of a freeze, and {@link Permits#NONE} for any other constraint. */
+  public static Permits getPermits(Constraint constraint) {
+    return constraint instanceof Constraint.Freeze freeze ? freeze.permits() : Permits.NONE;
+  }
+
+  /** Returns {@code constraints} with {@code edit} applied to the permits of each freeze. */
+  public static List<Constraint> editPermits(
+      List<Constraint> constraints, UnaryOperator<Permits> edit) {
+    return constraints.stream()
+        .map(constraint ->
+            constraint instanceof Constraint.Freeze freeze
+                ? freeze.withPermits(edit.apply(freeze.permits()))
+                : constraint)
+        .toList();
   }
 
   /** Returns the freeze of a plan that has no other constraint and no reservation, or null. */
@@ -35,16 +52,20 @@ public final class Closures {
         .toList();
   }
 
-  /** Returns whether {@code closure} closes a (cell, layer, slot) that {@code flight} reserves. */
+  /**
+   * Returns whether {@code closure} closes a (cell, layer, slot) that {@code flight} reserves
+   * without a permit. It covers an emergency even if it does not bind it.
+   */
   public static boolean coversFlight(
       Constraint.CellConstraint closure, Plan flight, Airspace airspace) {
-    return flight.reservations().stream()
-        .anyMatch(reservation ->
-            (getClosedLayers(closure) & reservation.layerMask()) != 0
-                && closure.coversAnySlot(
-                    airspace.getStartSlot(reservation.window()),
-                    airspace.getEndSlot(reservation.window()),
-                    airspace)
-                && reservation.cells().stream().anyMatch(closure.cells()::contains));
+    return !getPermits(closure).exemptsOperator(flight.operator())
+        && flight.reservations().stream()
+            .anyMatch(reservation ->
+                (getClosedLayers(closure) & reservation.layerMask()) != 0
+                    && closure.coversAnySlot(
+                        airspace.getStartSlot(reservation.window()),
+                        airspace.getEndSlot(reservation.window()),
+                        airspace)
+                    && reservation.cells().stream().anyMatch(closure.cells()::contains));
   }
 }

@@ -11,7 +11,10 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ImmutableEnumChecker") // The functions have no state.
 public enum ClusterVersion {
-  V4(4, RuleVersion.V2, 1, _ -> null);
+  V4(4, RuleVersion.V2, 1, _ -> null),
+
+  /** No rule changes for a plan without the new fields, so plans keep their rule version. */
+  V5(5, RuleVersion.V2, 1, ClusterVersion::findVersion5Field);
 
   private static final List<ClusterVersion> ALL = List.of(values());
 
@@ -75,5 +78,18 @@ public enum ClusterVersion {
           "%s needs cluster version %d, but version %d is active; the administrator must run 'skyway cluster finalize'",
           String.valueOf(required.findNewField.apply(plan)), required.number, number);
     }
+  }
+
+  private static @Nullable String findVersion5Field(Plan plan) {
+    if (plan.options().aircraft() instanceof Aircraft aircraft) {
+      return aircraft.id().isEmpty() ? "contact" : "aircraft_id";
+    }
+    for (int index = 0; index < plan.constraints().size(); index++) {
+      Permits permits = Closures.getPermits(plan.constraints().get(index));
+      if (!permits.isDefault()) {
+        return permits.bindsEmergencies() ? "binds_emergencies" : "exempt_operators";
+      }
+    }
+    return null;
   }
 }

@@ -67,7 +67,7 @@ public sealed interface Constraint {
       return switch (this) {
         case CapacityCap cap -> new CapacityCap(terms, cells, cap.layerMask(), cap.limit());
         case NoiseCap cap -> new NoiseCap(terms, cells, cap.limitDb());
-        case Freeze freeze -> new Freeze(terms, cells, freeze.layerMask());
+        case Freeze freeze -> new Freeze(terms, cells, freeze.layerMask(), freeze.permits());
       };
     }
   }
@@ -88,12 +88,21 @@ public sealed interface Constraint {
   }
 
   /** No later plan may reserve the layers of the cells, unless it is exempt. */
-  record Freeze(Terms terms, CellSet cells, long layerMask) implements CellConstraint {
+  record Freeze(Terms terms, CellSet cells, long layerMask, Permits permits)
+      implements CellConstraint {
     /** The canonical mask of a freeze of every layer, whatever their number. */
     public static final long ALL_LAYERS = -1L;
 
     public Freeze(Window window, CellSet cells) {
       this(Terms.of(window), cells, ALL_LAYERS);
+    }
+
+    public Freeze(Terms terms, CellSet cells, long layerMask) {
+      this(terms, cells, layerMask, Permits.NONE);
+    }
+
+    public Freeze withPermits(Permits newPermits) {
+      return new Freeze(terms, cells, layerMask, newPermits);
     }
 
     /**

@@ -82,10 +82,11 @@ public final class Contingencies {
     if (plan.reservations().isEmpty()
         && plan.constraints().size() == 1
         && plan.constraints().getFirst() instanceof Constraint.Freeze freeze
-        && freeze.terms().schedule() == null) {
+        && freeze.terms().schedule() == null
+        && freeze.permits().isDefault()) {
       return freeze;
     }
     throw RequestException.createInvalid(
-        "contingency_for is set, expected no reservations and one constraint, a freeze without a schedule");
+        "contingency_for is set, expected no reservations and one constraint, a freeze without a schedule, exempt_operators and binds_emergencies");
   }
 }

@@ -136,7 +136,9 @@ public final class Footprint {
               (layerMask >>> location.layer() & 1) == 0 ? CellDemand.NONE : getUnitDemand();
           case NOISE -> layerMask == 0 ? CellDemand.NONE : getNoiseDemand();
           case FREEZE ->
-              layerMask == 0 ? CellDemand.NONE : CellDemand.ofLoad(1, plan.isEmergency());
+              layerMask == 0
+                  ? CellDemand.NONE
+                  : CellDemand.ofLoad(1, /* isExemptFromClosures= */ false);
           case TARGET_INACTIVE, CORRIDOR -> CellDemand.NONE;
         };
     for (Constraint.CellConstraint constraint : listConstraints(location)) {
@@ -167,7 +169,7 @@ public final class Footprint {
     FreezeExit exit = plan.options().exit();
     long exemptLayers = plan.options().ruleVersion().exemptsAmendments() ? heldLayers : 0;
     return constraint instanceof Constraint.Freeze freeze
-        && !plan.isEmergency()
+        && freeze.permits().bindsFlight(plan.operator(), plan.isEmergency())
         && Constraint.Freeze.bindsLayers(freeze.layerMask(), getLayerMask(location), exemptLayers)
         && (exit == null
             || !exit.passesFreeze(freeze, location.slot(), plan.options().annotations(), airspace));

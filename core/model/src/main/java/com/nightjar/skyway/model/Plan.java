@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  * The only kind of write. The lists may be in any order; {@link PlanCodec} makes them canonical.
  *
  * @param noiseDb 0 to 120, or {@link Noise#UNSTATED}
- * @param isEmergency whether the plan is exempt from freezes, noise caps and capacity caps of 0
+ * @param isEmergency whether the plan is exempt from noise caps, capacity caps of 0, and the
+ *     freezes that do not bind emergencies
  */
 public record Plan(
     String operator,
@@ -41,7 +42,8 @@ public record Plan(
       List<PlanId> exemptTargets,
       int retryCount,
       @Nullable Amendment amendment,
-      PlanAnnotations annotations) {
+      PlanAnnotations annotations,
+      @Nullable Aircraft aircraft) {
     public static final Options DEFAULT = new Options(RuleVersion.DEFAULT, null, null, false);
 
     /** Creates the options of a plan that is no change of the configuration. */
@@ -69,7 +71,22 @@ public record Plan(
           List.of(),
           0,
           null,
-          PlanAnnotations.NONE);
+          PlanAnnotations.NONE,
+          null);
+    }
+
+    public Options withAircraft(@Nullable Aircraft newAircraft) {
+      return new Options(
+          ruleVersion,
+          exit,
+          contingencyFor,
+          rejectsStartedTargets,
+          change,
+          exemptTargets,
+          retryCount,
+          amendment,
+          annotations,
+          newAircraft);
     }
 
     public Options withRuleVersion(RuleVersion newRuleVersion) {
@@ -82,7 +99,8 @@ public record Plan(
           exemptTargets,
           retryCount,
           amendment,
-          annotations);
+          annotations,
+          aircraft);
     }
 
     public Options withRetryCount(int newRetryCount) {
@@ -95,7 +113,8 @@ public record Plan(
           exemptTargets,
           newRetryCount,
           amendment,
-          annotations);
+          annotations,
+          aircraft);
     }
 
     public Options withAmendment(@Nullable Amendment newAmendment) {
@@ -108,7 +127,8 @@ public record Plan(
           exemptTargets,
           retryCount,
           newAmendment,
-          annotations);
+          annotations,
+          aircraft);
     }
 
     public Options withAnnotations(PlanAnnotations newAnnotations) {
@@ -121,7 +141,8 @@ public record Plan(
           exemptTargets,
           retryCount,
           amendment,
-          newAnnotations);
+          newAnnotations,
+          aircraft);
     }
 
     /** Returns the options of a plan that spares every started target but {@code exceptions}. */
@@ -135,7 +156,8 @@ public record Plan(
           exceptions,
           retryCount,
           amendment,
-          annotations);
+          annotations,
+          aircraft);
     }
 
     /** See {@link RuleVersion#getCountedNoiseDb}. */

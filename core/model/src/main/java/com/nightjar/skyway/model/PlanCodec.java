@@ -32,6 +32,7 @@ public final class PlanCodec {
   private static final int HAS_FREEZE_LAYERS = 1 << 2;
   private static final int HAS_SCHEDULE = 1 << 3;
   private static final int HAS_REASON = 1 << 4;
+  private static final int HAS_PERMITS = 1 << 5;
 
   /** The fields that precede the reservations. {@code latestEndSeconds} is 0 without a window. */
   public record Header(
@@ -387,7 +388,8 @@ public final class PlanCodec {
     }
     return constraint instanceof Constraint.Freeze freeze
             && freeze.layerMask() == airspace.getAllLayersMask()
-        ? new Constraint.Freeze(terms, freeze.cells(), Constraint.Freeze.ALL_LAYERS)
+        ? new Constraint.Freeze(
+            terms, freeze.cells(), Constraint.Freeze.ALL_LAYERS, freeze.permits())
         : constraint.withTerms(terms);
   }
 
@@ -512,6 +514,9 @@ public final class PlanCodec {
         if (freeze.layerMask() != Constraint.Freeze.ALL_LAYERS) {
           writer.writeVarint(freeze.layerMask());
         }
+        if (!freeze.permits().isDefault()) {
+          freeze.permits().writeTo(writer);
+        }
       }
       case Constraint.CorridorConstraint corridor ->
           writer
@@ -526,14 +531,16 @@ public final class PlanCodec {
       case Constraint.CapacityCap _ -> CAPACITY_CAP;
       case Constraint.NoiseCap _ -> NOISE_CAP;
       case Constraint.Freeze freeze ->
-          freeze.layerMask() == Constraint.Freeze.ALL_LAYERS ? FREEZE : FREEZE | HAS_FREEZE_LAYERS;
+          FREEZE
+              | (freeze.layerMask() == Constraint.Freeze.ALL_LAYERS ? 0 : HAS_FREEZE_LAYERS)
+              | (freeze.permits().isDefault() ? 0 : HAS_PERMITS);
       case Constraint.CorridorConstraint _ -> CORRIDOR_CONSTRAINT;
     };
   }
 
   private Constraint readConstraint(BinaryReader reader) {
     Window window = readWindow(reader);
-    int type = reader.readInt(2 * HAS_REASON - 1);
+    int type = reader.readInt(2 * HAS_PERMITS - 1);
     Constraint.Terms terms =
         new Constraint.Terms(
             window,
@@ -549,7 +556,8 @@ public final class PlanCodec {
           new Constraint.Freeze(
               terms,
               readArea(reader),
-              (type & HAS_FREEZE_LAYERS) == 0 ? Constraint.Freeze.ALL_LAYERS : reader.readVarint());
+              (type & HAS_FREEZE_LAYERS) == 0 ? Constraint.Freeze.ALL_LAYERS : reader.readVarint(),
+              (type & HAS_PERMITS) == 0 ? Permits.NONE : Permits.readFrom(reader));
       default ->
           new Constraint.CorridorConstraint(
               terms,

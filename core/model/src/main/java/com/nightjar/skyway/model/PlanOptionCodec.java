@@ -17,6 +17,7 @@ final class PlanOptionCodec {
   private static final int HAS_RETRY_COUNT = 1 << 7;
   private static final int HAS_CURRENT_POSITION = 1 << 8;
   private static final int HAS_AMENDMENT = 1 << 9;
+  private static final int HAS_AIRCRAFT = 1 << 10;
 
   private PlanOptionCodec() {}
 
@@ -32,6 +33,7 @@ final class PlanOptionCodec {
     int retryCount = plan.options().retryCount();
     FreezeExit.Position current = exit == null ? null : exit.current();
     Amendment amendment = plan.options().amendment();
+    Aircraft aircraft = plan.options().aircraft();
     writer.writeVarint(
         (plan.isEmergency() ? IS_EMERGENCY : 0)
             | (exit == null ? 0 : HAS_EXIT)
@@ -42,7 +44,8 @@ final class PlanOptionCodec {
             | (exemptTargets.isEmpty() ? 0 : HAS_EXEMPT_TARGETS)
             | (retryCount == 0 ? 0 : HAS_RETRY_COUNT)
             | (current == null ? 0 : HAS_CURRENT_POSITION)
-            | (amendment == null ? 0 : HAS_AMENDMENT));
+            | (amendment == null ? 0 : HAS_AMENDMENT)
+            | (aircraft == null ? 0 : HAS_AIRCRAFT));
     if (hasAnnotations(plan)) {
       writer.writeBytes(plan.options().annotations().encodeAnnotations());
     }
@@ -64,10 +67,13 @@ final class PlanOptionCodec {
     if (amendment != null) {
       amendment.writeTo(writer);
     }
+    if (aircraft != null) {
+      aircraft.writeTo(writer);
+    }
   }
 
   static int readFlags(BinaryReader reader) {
-    return reader.readInt(2 * HAS_AMENDMENT - 1);
+    return reader.readInt(2 * HAS_AIRCRAFT - 1);
   }
 
   static Plan.Options readOptions(byte[] content, int flags, BinaryReader reader) {
@@ -87,7 +93,8 @@ final class PlanOptionCodec {
         (flags & HAS_EXEMPT_TARGETS) == 0 ? List.of() : reader.readList(PlanId::readFrom),
         (flags & HAS_RETRY_COUNT) == 0 ? 0 : reader.readInt(),
         (flags & HAS_AMENDMENT) == 0 ? null : Amendment.readFrom(reader),
-        annotations);
+        annotations,
+        (flags & HAS_AIRCRAFT) == 0 ? null : Aircraft.readFrom(reader));
   }
 
   static PlanAnnotations readAnnotations(int flags, BinaryReader reader) {

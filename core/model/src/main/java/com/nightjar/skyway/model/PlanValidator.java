@@ -64,6 +64,9 @@ public final class PlanValidator {
       }
     }
     validateWithdrawalOptions(plan);
+    if (plan.options().aircraft() instanceof Aircraft aircraft) {
+      aircraft.validateAircraft();
+    }
     requireLimit("constraints", plan.constraints().size(), MAX_CONSTRAINT_COUNT);
     validateReservations(plan.reservations(), airspace);
     if (plan.options().amendment() instanceof Amendment amendment) {
@@ -248,6 +251,7 @@ public final class PlanValidator {
           requireRange("constraints.limit_db", cap.limitDb(), 0, Noise.MAX_DECIBELS);
       case Constraint.CorridorConstraint corridor -> validateCorridors(corridor, airspace);
       case Constraint.Freeze freeze -> {
+        freeze.permits().validatePermits();
         if (freeze.layerMask() != Constraint.Freeze.ALL_LAYERS) {
           validateLayers("constraints.layers", freeze.layerMask(), airspace);
         }

@@ -122,9 +122,8 @@ public final class ExhaustiveRule {
             .anyMatch(cap -> energy > Noise.getEnergy(cap.limitDb()));
       }
       case FREEZE ->
-          !plan.isEmergency()
-              && listConstraints(plans.subList(1, plans.size()), Constraint.Freeze.class, location)
-                  .anyMatch(freeze -> isBinding(freeze, plan, location));
+          listConstraints(plans.subList(1, plans.size()), Constraint.Freeze.class, location)
+              .anyMatch(freeze -> isBinding(freeze, plan, location));
       case CORRIDOR ->
           listComponents(plans, location).stream()
               .anyMatch(names -> !isOverLimit(names) && !isSatisfiable(plans, location, names));
@@ -165,7 +164,10 @@ public final class ExhaustiveRule {
             && (freeze.layerMask() & 1L << exit.layer()) != 0
             && isInForce(freeze, exit.getWindow().getStartSeconds() / 60)
             && isInSlot(exit.getWindow(), location.slot());
-    return isInside.test(plan) && !isHeld && !isLeaving;
+    boolean isExempt =
+        freeze.permits().exemptOperators().contains(plan.operator())
+            || (plan.isEmergency() && !freeze.permits().bindsEmergencies());
+    return isInside.test(plan) && !isHeld && !isLeaving && !isExempt;
   }
 
   /** Compares the local time of the first and last second of the slot with the periods. */

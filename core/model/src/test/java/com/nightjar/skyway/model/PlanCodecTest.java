@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -112,11 +113,40 @@ class PlanCodecTest {
             new Constraint.NoiseCap(window, getCells(0), 2),
             new Constraint.Freeze(window, getCells(0)),
             new Constraint.Freeze(later, getCells(0)),
+            new Constraint.Freeze(window, getCells(0)).withPermits(new Permits(List.of(), true)),
+            new Constraint.Freeze(window, getCells(0))
+                .withPermits(new Permits(List.of("a"), false)),
             createChoice(true, 1, "n0", "n1"),
             createChoice(true, 2, "n0", "n1"),
             createChoice(false, 1, "n0", "n1"))
         .forEach(constraint -> plans.add(createConstraintPlan("a", constraint)));
     assertThat(plans.stream().map(PlanCodecTest::getId)).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void fieldsOfClusterVersion5NeedItsFinalization() {
+    Constraint.Freeze freeze = new Constraint.Freeze(createWindow(0, 1), getCells(0));
+    Plan flight = createFlight("a", 0, 2, 60);
+    Map<String, Plan> planByField =
+        Map.of(
+            "exempt_operators",
+                createConstraintPlan(
+                    "a", freeze.withPermits(new Permits(List.of("b", "a", "b"), false))),
+            "binds_emergencies",
+                createConstraintPlan("a", freeze.withPermits(new Permits(List.of(), true))),
+            "aircraft_id",
+                flight.withOptions(Plan.Options.DEFAULT.withAircraft(new Aircraft("N1", ""))),
+            "contact",
+                flight.withOptions(Plan.Options.DEFAULT.withAircraft(new Aircraft("", "desk"))));
+
+    planByField.forEach((field, plan) -> {
+      assertThatThrownBy(() -> PlanCodec.encodePlan(plan, AIRSPACE, ClusterVersion.V4))
+          .hasMessageStartingWith(field + " needs cluster version 5");
+      assertThat(PlanCodec.encodePlan(plan, AIRSPACE, ClusterVersion.V5).decodePlan())
+          .isEqualTo(plan);
+    });
+    assertThat(PlanCodec.encodePlan(flight, AIRSPACE, ClusterVersion.V5).content())
+        .isEqualTo(PlanCodec.encodePlan(flight, AIRSPACE, ClusterVersion.V4).content());
   }
 
   /** Ids are permanent: a change of these values breaks every stored history. */

@@ -52,7 +52,7 @@ public final class RandomPlans {
     }
     Plan plan =
         new Plan(
-            "acme",
+            selectOperator(ids.size()),
             "plan-" + ids.size(),
             random.nextInt(1, 4),
             random.nextInt(4) == 0 ? Noise.UNSTATED : random.nextInt(54, 59),
@@ -67,6 +67,22 @@ public final class RandomPlans {
                 false));
     ids.add(PlanCodec.encodePlan(plan, airspace).id());
     return plan;
+  }
+
+  /** Like {@link #selectPermits}, it draws no random number, so a seed keeps its other choices. */
+  public static String selectOperator(int planIndex) {
+    return planIndex % 3 == 0 ? "bolt" : "acme";
+  }
+
+  /** Half of all freezes bind emergencies or exempt an operator, or both. */
+  public static Permits selectPermits(int planIndex) {
+    return switch (planIndex % 8) {
+      case 1 -> new Permits(List.of(), true);
+      case 3 -> new Permits(List.of("acme"), false);
+      case 5 -> new Permits(List.of("bolt"), true);
+      case 7 -> new Permits(List.of("bolt", "other"), false);
+      default -> Permits.NONE;
+    };
   }
 
   /** Usually returns null, or else a schedule whose only period of the week is {@code window}. */
@@ -109,8 +125,12 @@ public final class RandomPlans {
             selectSchedule(random, selectWindow()),
             random.nextBoolean() ? "" : "police operation");
     return switch (random.nextInt(6)) {
-      case 0 -> new Constraint.Freeze(terms, selectCells(), Constraint.Freeze.ALL_LAYERS);
-      case 1 -> new Constraint.Freeze(terms, selectCells(), random.nextInt(1, 3));
+      case 0 ->
+          new Constraint.Freeze(
+              terms, selectCells(), Constraint.Freeze.ALL_LAYERS, selectPermits(ids.size()));
+      case 1 ->
+          new Constraint.Freeze(
+              terms, selectCells(), random.nextInt(1, 3), selectPermits(ids.size()));
       case 2, 3 -> new Constraint.NoiseCap(terms, selectCells(), random.nextInt(57, 63));
       default ->
           new Constraint.CapacityCap(terms, selectCells(), random.nextInt(1, 4), random.nextInt(6));

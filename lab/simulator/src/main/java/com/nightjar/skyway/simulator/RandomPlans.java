@@ -4,6 +4,7 @@ import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.FreezeExit;
 import com.nightjar.skyway.model.Noise;
+import com.nightjar.skyway.model.Permits;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
@@ -25,6 +26,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Draws plans of every kind in a {@link SmallAirspace}. */
 final class RandomPlans {
+  private static final List<Permits> PERMITS =
+      List.of(
+          Permits.NONE,
+          new Permits(List.of("operator"), true),
+          Permits.NONE,
+          new Permits(List.of("other"), true));
+
   private static final long SLOT_SECONDS = 60;
 
   private final SimulatedCluster cluster;
@@ -194,7 +202,12 @@ final class RandomPlans {
           new Constraint.CapacityCap(
               terms, createCells(region), random.nextInt(1, 4), random.nextInt(3));
       case 1 -> new Constraint.NoiseCap(terms, createCells(region), 61);
-      case 2 -> new Constraint.Freeze(terms, createCells(region), random.nextInt(1, 4));
+      case 2 ->
+          new Constraint.Freeze(
+              terms,
+              createCells(region),
+              random.nextInt(1, 4),
+              PERMITS.get(planCount % PERMITS.size()));
       default -> {
         int network = pickMetro(region) % cluster.getAirspace().getNetworkCount();
         List<String> corridors =

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param denial null exactly if {@code cleared}
  * @param current the active flight at the end of the plan's chain of amendments, if it was replaced
  * @param validFrom the time after which the flight can be cleared, or null without reservations
- * @param closed the closures over the rest of the flight. An emergency is cleared despite them
+ * @param closed the closures over the rest of the flight. An emergency is cleared despite those
+ *     that do not bind it
  */
 public record ClearanceAnswer(
     PlanId id,

@@ -8,6 +8,7 @@ import java.util.List;
  * Airspace that a freeze or a capacity cap of 0 closes to new flights.
  *
  * @param plan the plan with that constraint
+ * @param exempt whether the caller's operator has a permit for it
  */
 public record ClosedArea(
     PlanId plan,
@@ -15,4 +16,6 @@ public record ClosedArea(
     List<Integer> layers,
     Instant start,
     Instant end,
-    String reason) {}
+    String reason,
+    boolean exempt,
+    boolean bindsEmergencies) {}

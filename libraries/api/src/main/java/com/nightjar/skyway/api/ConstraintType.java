@@ -12,7 +12,7 @@ enum ConstraintType {
   NOISE_CAP("cells limit_db", "schedule"),
   CORRIDOR_CLOSURE("corridors", "at_least"),
   CORRIDOR_ACCESS("corridors", "at_least"),
-  FREEZE("cells", "layers schedule");
+  FREEZE("cells", "layers schedule exempt_operators binds_emergencies");
 
   @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
   private final List<String> requiredFields;

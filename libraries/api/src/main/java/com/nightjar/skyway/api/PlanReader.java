@@ -1,5 +1,6 @@
 package com.nightjar.skyway.api;
 
+import com.nightjar.skyway.model.Aircraft;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.AirspaceConfig;
 import com.nightjar.skyway.model.Amendment;
@@ -8,6 +9,7 @@ import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.FreezeExit;
 import com.nightjar.skyway.model.Noise;
+import com.nightjar.skyway.model.Permits;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanAnnotations;
 import com.nightjar.skyway.model.PlanId;
@@ -57,7 +59,9 @@ public final class PlanReader {
           "preemption_targets",
           "rule_version",
           "change",
-          "amendment");
+          "amendment",
+          "aircraft_id",
+          "contact");
   private static final List<String> POSITION_FIELDS = List.of("cell", "layer", "time");
   private static final List<String> EXIT_FIELDS = List.of("cell", "layer", "time", "current");
   private static final List<String> AMENDMENT_FIELDS =
@@ -77,7 +81,9 @@ public final class PlanReader {
           "corridors",
           "at_least",
           "schedule",
-          "reason");
+          "reason",
+          "exempt_operators",
+          "binds_emergencies");
   private static final List<String> COMMON_CONSTRAINT_FIELDS = List.of("type", "start");
 
   private final AirspaceGrid grid;
@@ -126,6 +132,8 @@ public final class PlanReader {
     PlanAnnotations annotations = PlanAnnotations.NONE;
     ConfigurationChange change = null;
     Amendment amendment = null;
+    String aircraftId = "";
+    String contact = "";
     JsonInput.Fields fields = input.startObject(PLAN_FIELDS);
     while (fields.advanceField()) {
       switch (fields.getName()) {
@@ -161,6 +169,8 @@ public final class PlanReader {
         case "rule_version" ->
             ruleVersion = RuleVersion.ofNumber(input.readInt(1, RuleVersion.ALL.size()));
         case "change" -> change = ChangeJson.readChange(input);
+        case "aircraft_id" -> aircraftId = input.readString();
+        case "contact" -> contact = input.readString();
         case "amendment" -> amendment = readAmendment(input);
         case IMPORT_ERRORS_FIELD -> importErrors.accept(input.readInt(0, Integer.MAX_VALUE));
         case "airspace" -> grid.requireEqualGrid(grid.readOverrides(input));
@@ -186,7 +196,8 @@ public final class PlanReader {
             exemptTargets,
             retryCount,
             amendment,
-            annotations));
+            annotations,
+            Aircraft.createIfStated(aircraftId, contact)));
   }
 
   private static List<String> readIds(JsonInput input) throws IOException {
@@ -310,6 +321,8 @@ public final class PlanReader {
     int limitDb = 0;
     List<String> corridors = List.of();
     int atLeast = 0;
+    List<String> exemptOperators = List.of();
+    boolean bindsEmergencies = false;
     JsonInput.Fields fields = input.startObject(CONSTRAINT_FIELDS);
     while (fields.advanceField()) {
       switch (fields.getName()) {
@@ -325,6 +338,9 @@ public final class PlanReader {
             corridors = input.readList(JsonInput::readString, Airspace.MAX_NETWORK_CORRIDOR_COUNT);
         case "schedule" -> schedule = ScheduleJson.readSchedule(input);
         case "reason" -> reason = input.readString();
+        case "exempt_operators" ->
+            exemptOperators = input.readList(JsonInput::readString, Permits.MAX_OPERATOR_COUNT);
+        case "binds_emergencies" -> bindsEmergencies = input.readBoolean();
         case "at_least" -> atLeast = input.readInt(1, Airspace.MAX_NETWORK_CORRIDOR_COUNT);
         default -> throw fields.createUnhandled();
       }
@@ -338,7 +354,10 @@ public final class PlanReader {
       case NOISE_CAP -> new Constraint.NoiseCap(terms, cells, limitDb);
       case FREEZE ->
           new Constraint.Freeze(
-              terms, cells, layerMask == allLayers ? Constraint.Freeze.ALL_LAYERS : layerMask);
+              terms,
+              cells,
+              layerMask == allLayers ? Constraint.Freeze.ALL_LAYERS : layerMask,
+              new Permits(exemptOperators, bindsEmergencies));
       case CORRIDOR_CLOSURE, CORRIDOR_ACCESS ->
           new Constraint.CorridorConstraint(
               terms,

@@ -1,6 +1,7 @@
 package com.nightjar.skyway.api;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.nightjar.skyway.model.Aircraft;
 import com.nightjar.skyway.model.AmendRequest;
 import com.nightjar.skyway.model.Amendment;
 import com.nightjar.skyway.model.Cells;
@@ -93,6 +94,10 @@ public record PlanWriter(TimeFormat timeFormat, @Nullable AirspaceGrid grid) {
   private void writeOptionFields(JsonGenerator generator, Plan.Options options) throws IOException {
     if (options.ruleVersion() != RuleVersion.DEFAULT) {
       generator.writeNumberField("rule_version", options.ruleVersion().getNumber());
+    }
+    if (options.aircraft() instanceof Aircraft aircraft) {
+      writeTextField(generator, "aircraft_id", aircraft.id());
+      writeTextField(generator, "contact", aircraft.contact());
     }
     if (options.exit() instanceof FreezeExit exit) {
       writeExitField(generator, exit);
@@ -223,6 +228,12 @@ public record PlanWriter(TimeFormat timeFormat, @Nullable AirspaceGrid grid) {
         if (freeze.layerMask() != Constraint.Freeze.ALL_LAYERS) {
           writeLayersField(generator, freeze.layerMask());
         }
+        if (!freeze.permits().exemptOperators().isEmpty()) {
+          writeStringsField(generator, "exempt_operators", freeze.permits().exemptOperators());
+        }
+        if (freeze.permits().bindsEmergencies()) {
+          generator.writeBooleanField("binds_emergencies", true);
+        }
       }
     }
     writeTermFields(generator, constraint.terms());
@@ -243,8 +254,14 @@ public record PlanWriter(TimeFormat timeFormat, @Nullable AirspaceGrid grid) {
       generator.writeFieldName("schedule");
       ScheduleJson.writeSchedule(generator, schedule);
     }
-    if (!terms.reason().isEmpty()) {
-      generator.writeStringField("reason", terms.reason());
+    writeTextField(generator, "reason", terms.reason());
+  }
+
+  /** Writes nothing if {@code text} is empty. */
+  private static void writeTextField(JsonGenerator generator, String name, String text)
+      throws IOException {
+    if (!text.isEmpty()) {
+      generator.writeStringField(name, text);
     }
   }
 

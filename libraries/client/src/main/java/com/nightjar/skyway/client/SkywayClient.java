@@ -28,6 +28,7 @@ import com.nightjar.skyway.model.Amendments;
 import com.nightjar.skyway.model.AreaSelection;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.Permits;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.RequestException;
@@ -41,6 +42,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -164,6 +166,22 @@ public final class SkywayClient implements AutoCloseable {
   public ClosureAnswer readClosure(PlanId id) {
     return caller.sendRead(
         caller.listHomeEndpoints(id), "/v1/closures/" + id, null, ClosureAnswer.class);
+  }
+
+  /**
+   * Replaces the active version of a closure by one with other permits, and returns its verdict. It
+   * saves nothing if they are the same, and is excluded if a concurrent change comes first.
+   */
+  public SubmitAnswer changePermits(PlanId closureId, UnaryOperator<Permits> edit) {
+    return ClosureCalls.changePermits(this, closureId, edit);
+  }
+
+  /**
+   * Returns the active flights that have yet to pass through a closure without a permit, with their
+   * aircraft and contacts. Only a token that reads all plans gets those of other operators.
+   */
+  public List<ListedPlan> listCoveredFlights(PlanId closureId) {
+    return ClosureCalls.listCoveredFlights(this, closureId);
   }
 
   /** Runs any other call, such as {@code () -> client.readPlan(id)}, on a virtual thread. */

@@ -6,9 +6,11 @@ import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Amendments;
+import com.nightjar.skyway.model.Closures;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Noise;
+import com.nightjar.skyway.model.Permits;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanParts;
@@ -35,7 +37,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the active closures of one source equal to a list of zones. A closure belongs to the source
- * by the prefix of its reference, so the cluster holds all state, and a run can be repeated.
+ * by the prefix of its reference, so the cluster holds all state, and a run can be repeated. A zone
+ * keeps its {@link Permits}.
  *
  * <p>Airspace that is closed both before and after a run is never open during it, and concurrent
  * runs never open what all their lists close. A run removes a closure only after each zone that
@@ -82,6 +85,7 @@ public final class ZoneSync {
   private final Airspace airspace;
   private final long startSlot;
   private final Map<String, List<ListedPlan>> activeByReference = new LinkedHashMap<>();
+  private final Map<String, Permits> permitsByZone = new HashMap<>();
   private final List<Zone> sourceZones = new ArrayList<>();
   private final Map<Long, List<ListedPlan>> outdatedByCell = new HashMap<>();
 
@@ -103,15 +107,17 @@ public final class ZoneSync {
     readActiveClosures(operator, prefix);
     Set<String> references = new HashSet<>();
     for (Plan zone : zones) {
-      if (!isClosure(zone)) {
+      if (!isClosure(zone) || !streamPermits(zone).allMatch(Permits::isDefault)) {
         throw RequestException.createInvalid(
-            "\"%s\" is not a zone, expected only freezes", zone.reference());
+            "\"%s\" is not a zone, expected only freezes without permits", zone.reference());
       }
       String reference = createReference(prefix, zone.reference());
       for (int number = 2; !references.add(reference); number++) {
         reference = createReference(prefix, "#" + number + " " + zone.reference());
       }
-      Plan plan = createPlan(operator, reference, zone.constraints());
+      Permits permits = findPermits(reference);
+      Plan plan =
+          createPlan(operator, reference, Closures.editPermits(zone.constraints(), _ -> permits));
       PlanValidator.validatePlan(plan, airspace);
       addZone(plan);
     }
@@ -201,10 +207,31 @@ public final class ZoneSync {
             && isClosure(plan)
             && !clipFreezes(plan, startSlot).isEmpty()) {
           activeByReference.computeIfAbsent(plan.reference(), _ -> new ArrayList<>()).add(listed);
+          streamPermits(plan)
+              .forEach(permits ->
+                  permitsByZone.merge(
+                      References.removePartNumber(plan.reference()),
+                      permits,
+                      Permits::intersectPermits));
         }
       }
       after = page.nextAfter();
     } while (after != null);
+  }
+
+  /**
+   * Returns what all closures of a zone permit. A new part of a large zone follows the other parts.
+   */
+  private Permits findPermits(String reference) {
+    return activeByReference.getOrDefault(reference, List.of()).stream()
+        .flatMap(listed -> streamPermits(Objects.requireNonNull(listed.plan())))
+        .reduce(Permits::intersectPermits)
+        .orElseGet(
+            () -> permitsByZone.getOrDefault(References.removePartNumber(reference), Permits.NONE));
+  }
+
+  private static Stream<Permits> streamPermits(Plan plan) {
+    return plan.constraints().stream().map(Closures::getPermits);
   }
 
   private void addZone(Plan plan) {

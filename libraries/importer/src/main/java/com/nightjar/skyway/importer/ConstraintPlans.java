@@ -77,7 +77,6 @@ public final class ConstraintPlans {
 
   /** Returns {@code name}, numbered if there are several parts and cut to the length limit. */
   private static String createReference(String name, int partIndex, int partCount) {
-    return References.appendSuffix(
-        name, partCount == 1 ? "" : " (%d/%d)".formatted(partIndex + 1, partCount));
+    return References.appendPartNumber(name, partIndex, partCount);
   }
 }

@@ -1,7 +1,8 @@
 package com.nightjar.skyway.engine.index;
 
+import com.nightjar.skyway.model.Permits;
 import com.nightjar.skyway.model.Rule;
-import org.agrona.collections.Int2ObjectHashMap;
+import java.util.Objects;
 
 /**
  * The constraints on cells as words, each in one cache line. They live for hours, and the garbage
@@ -25,12 +26,12 @@ final class ConstraintRecords {
   private static final int NEXT_ADDRESS = 7;
 
   private static final int RECORD_SIZE = 8;
-  private static final long MAP_ENTRY_BYTES = 24;
 
   private final WordArena arena;
   private final AddressTable firstAddresses = new AddressTable();
-  private final Int2ObjectHashMap<SlotSchedule> scheduleByAddress = new Int2ObjectHashMap<>();
-  private long scheduleByteCount;
+  private final RecordAttachments<SlotSchedule> schedules =
+      new RecordAttachments<>(SlotSchedule::getByteCount);
+  private final RecordAttachments<Permits> permits = new RecordAttachments<>(Permits::getByteCount);
 
   ConstraintRecords(WordArena arena) {
     this.arena = arena;
@@ -39,10 +40,11 @@ final class ConstraintRecords {
   /** Returns the address of a new record. */
   int addRecord(TileConstraint constraint) {
     int address = arena.allocateRun(RECORD_SIZE);
-    SlotSchedule schedule = constraint.schedule();
-    if (schedule != null) {
-      scheduleByteCount += countScheduleBytes(schedule, constraint.handle());
-      scheduleByAddress.put(address, schedule);
+    if (constraint.schedule() instanceof SlotSchedule schedule) {
+      schedules.addValue(address, schedule, findAddress(constraint.handle()));
+    }
+    if (!constraint.permits().isDefault()) {
+      permits.addValue(address, constraint.permits(), findAddress(constraint.handle()));
     }
     long[] words = arena.getChunk(address);
     int offset = WordArena.getOffset(address);
@@ -74,7 +76,8 @@ final class ConstraintRecords {
         words[offset + END_SLOT],
         words[offset + LIMIT],
         null,
-        scheduleByAddress.get(address));
+        schedules.findValue(address),
+        Objects.requireNonNullElse(permits.findValue(address), Permits.NONE));
   }
 
   /** Returns the address of one of a plan's records, or {@link WordArena#NULL}. */
@@ -86,22 +89,13 @@ final class ConstraintRecords {
   void removeFirstRecord(int handle) {
     int address = findAddress(handle);
     firstAddresses.replaceAddress(handle, (int) arena.getWord(address + NEXT_ADDRESS));
-    SlotSchedule schedule = scheduleByAddress.remove(address);
-    if (schedule != null) {
-      scheduleByteCount -= countScheduleBytes(schedule, handle);
-    }
+    schedules.removeValue(address, findAddress(handle));
+    permits.removeValue(address, findAddress(handle));
     arena.freeRun(Runs.createRun(address, 0, RECORD_SIZE));
   }
 
-  long getScheduleByteCount() {
-    return scheduleByteCount;
-  }
-
-  /** Returns what a record with {@code schedule} adds to the plan's other records. */
-  @SuppressWarnings("ReferenceEquality") // Only the tiles of one constraint share the instance.
-  private long countScheduleBytes(SlotSchedule schedule, int handle) {
-    boolean isShared = scheduleByAddress.get(findAddress(handle)) == schedule;
-    return MAP_ENTRY_BYTES + (isShared ? 0 : schedule.getByteCount());
+  long getAttachmentByteCount() {
+    return schedules.getByteCount() + permits.getByteCount();
   }
 
   private static long joinHalves(int upper, int lower) {

@@ -3,6 +3,7 @@ package com.nightjar.skyway.engine.index;
 import com.nightjar.skyway.engine.corridor.Clause;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.CellGroups;
+import com.nightjar.skyway.model.Closures;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.Noise;
@@ -91,7 +92,8 @@ public final class FootprintBuilder {
         areas,
         constraints,
         plan.replaces(),
-        plan.options());
+        plan.options(),
+        encodedPlan.content());
   }
 
   private boolean isOwnTile(long tile) {
@@ -232,7 +234,8 @@ public final class FootprintBuilder {
                 airspace.getEndSlot(constraint.window()),
                 getLimit(constraint),
                 clause,
-                slotSchedule));
+                slotSchedule,
+                Closures.getPermits(constraint)));
       }
     }
   }

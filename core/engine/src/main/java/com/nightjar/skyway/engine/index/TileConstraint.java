@@ -1,6 +1,7 @@
 package com.nightjar.skyway.engine.index;
 
 import com.nightjar.skyway.engine.corridor.Clause;
+import com.nightjar.skyway.model.Permits;
 import com.nightjar.skyway.model.Rule;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param limit the highest allowed units or noise energy; 0 for a freeze
  * @param clause for a corridor constraint, the whole clause; the tile then only names its network
  * @param schedule which of the slots the constraint covers, or null for all
+ * @param permits those of a freeze, and otherwise {@link Permits#NONE}
  */
 public record TileConstraint(
     int handle,
@@ -25,11 +27,13 @@ public record TileConstraint(
     long endSlot,
     long limit,
     @Nullable Clause clause,
-    @Nullable SlotSchedule schedule) {
+    @Nullable SlotSchedule schedule,
+    Permits permits) {
 
   public TileConstraint withHandle(int newHandle) {
     return new TileConstraint(
-        newHandle, index, rule, tile, mask, layerMask, startSlot, endSlot, limit, clause, schedule);
+        newHandle, index, rule, tile, mask, layerMask, startSlot, endSlot, limit, clause, schedule,
+        permits);
   }
 
   public boolean containsSlot(long slot) {

@@ -157,7 +157,7 @@ public final class TileTable {
   public long getByteCount() {
     return TILE_BYTES * intervalsByTile.size()
         + CONSTRAINT_BYTES * constraintCount
-        + records.getScheduleByteCount()
+        + records.getAttachmentByteCount()
         + clauses.getByteCount()
         + getFreeByteCount();
   }

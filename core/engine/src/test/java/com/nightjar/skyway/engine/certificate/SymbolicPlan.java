@@ -15,6 +15,7 @@ import com.nightjar.skyway.model.CorridorClause;
 import com.nightjar.skyway.model.CorridorDemand;
 import com.nightjar.skyway.model.Footprint;
 import com.nightjar.skyway.model.FreezeExit;
+import com.nightjar.skyway.model.Permits;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.RuleVersion;
@@ -36,6 +37,7 @@ final class SymbolicPlan {
   static final int CELL_COUNT = 2;
   static final int LAYER_COUNT = 2;
   static final int CORRIDOR_COUNT = 3;
+  static final List<String> OPERATORS = List.of("acme", "bolt");
 
   /** A sum that has limits: the units of one layer of a cell, or its noise energy. */
   record Resource(int cell, int layer) {
@@ -69,6 +71,18 @@ final class SymbolicPlan {
   final Map<Resource, BoolExpr> hasZeroCap = new HashMap<>();
   final Map<Resource, BoolExpr> exitsFrom = new HashMap<>();
   final Map<Freeze, BoolExpr> hasFreeze = new HashMap<>();
+
+  /**
+   * For each freeze of the plan: whether it binds emergencies, and whether it exempts each
+   * operator.
+   */
+  final Map<Freeze, BoolExpr> bindsEmergencies = new HashMap<>();
+
+  final Map<Freeze, List<BoolExpr>> exemptsOperator = new HashMap<>();
+
+  /** The plan's operator is one of {@link #OPERATORS}. */
+  final BoolExpr hasSecondOperator;
+
   final BoolExpr[] reservesCell = new BoolExpr[CELL_COUNT];
 
   /** A reservation in a corridor is the clause that this one corridor is open. */
@@ -93,7 +107,16 @@ final class SymbolicPlan {
     isEmergency = createFlag.apply(EffectClass.RESERVE, "emergency");
     exemptsAmendments = createFlag.apply(EffectClass.RESERVE, "version2");
     units = createNatural(context, name + ".units");
-    FREEZES.forEach(freeze -> hasFreeze.put(freeze, createFlag.apply(EffectClass.FREEZE, freeze)));
+    hasSecondOperator = createFlag.apply(EffectClass.RESERVE, "operator");
+    for (Freeze freeze : FREEZES) {
+      hasFreeze.put(freeze, createFlag.apply(EffectClass.FREEZE, freeze));
+      bindsEmergencies.put(freeze, createFlag.apply(EffectClass.FREEZE, "binding." + freeze));
+      exemptsOperator.put(
+          freeze,
+          OPERATORS.stream()
+              .map(operator -> createFlag.apply(EffectClass.FREEZE, operator + "." + freeze))
+              .toList());
+    }
     for (int cell = 0; cell < CELL_COUNT; cell++) {
       reservesCell[cell] = createFlag.apply(EffectClass.RESERVE, cell);
     }
@@ -131,13 +154,16 @@ final class SymbolicPlan {
     exemptsAmendments = context.mkBool(plan.options().ruleVersion() == RuleVersion.V2);
     units = context.mkInt(plan.units());
     FreezeExit exit = plan.options().exit();
-    FREEZES.forEach(freeze -> hasFreeze.put(freeze, context.mkFalse()));
+    hasSecondOperator = context.mkBool(plan.operator().equals(OPERATORS.get(1)));
+    FREEZES.forEach(freeze -> setFreeze(context, freeze, false, Permits.NONE));
     for (Constraint constraint : plan.constraints()) {
       if (constraint instanceof Constraint.Freeze freeze && freeze.coversSlot(slot, airspace)) {
         int cellMask = freeze.cells().stream().mapToInt(cell -> 1 << CELLS.indexOf(cell)).sum();
-        hasFreeze.put(
+        setFreeze(
+            context,
             new Freeze(cellMask, (int) (freeze.layerMask() & airspace.getAllLayersMask())),
-            context.mkTrue());
+            true,
+            freeze.permits());
       }
     }
     for (Resource resource : RESOURCES) {
@@ -172,6 +198,26 @@ final class SymbolicPlan {
     }
     CLAUSES.forEach(clause -> hasClause.put(clause, context.mkBool(clauses.contains(clause))));
     earlierIds.forEach(id -> replacesPlan.add(context.mkBool(plan.replaces().contains(id))));
+  }
+
+  private void setFreeze(Context context, Freeze freeze, boolean isPresent, Permits permits) {
+    hasFreeze.put(freeze, context.mkBool(isPresent));
+    bindsEmergencies.put(freeze, context.mkBool(permits.bindsEmergencies()));
+    exemptsOperator.put(
+        freeze,
+        OPERATORS.stream()
+            .map(operator -> context.mkBool(permits.exemptOperators().contains(operator)))
+            .toList());
+  }
+
+  /** Returns whether this plan has {@code freeze}, with permits that bind {@code flight}. */
+  BoolExpr bindsFlight(Context context, Freeze freeze, SymbolicPlan flight) {
+    List<BoolExpr> exemptions = exemptsOperator.get(freeze);
+    return context.mkAnd(
+        hasFreeze.get(freeze),
+        context.mkImplies(flight.isEmergency, bindsEmergencies.get(freeze)),
+        context.mkNot(
+            context.mkITE(flight.hasSecondOperator, exemptions.get(1), exemptions.get(0))));
   }
 
   BoolExpr hasLoad(Context context, Resource resource) {

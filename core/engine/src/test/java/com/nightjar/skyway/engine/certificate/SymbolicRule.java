@@ -223,7 +223,8 @@ final class SymbolicRule {
             .map(freeze ->
                 context.mkAnd(
                     isBinding(freeze, index),
-                    hasActivePlan(others, other -> other.hasFreeze.get(freeze)))));
+                    hasActivePlan(
+                        others, other -> other.bindsFlight(context, freeze, plans.get(index))))));
   }
 
   private BoolExpr isBinding(SymbolicPlan.Freeze freeze, int index) {
@@ -235,7 +236,6 @@ final class SymbolicRule {
                 isTarget(index, other),
                 context.mkGe(plans.get(other).units, plan.units)));
     return context.mkAnd(
-        context.mkNot(plan.isEmergency),
         context.mkNot(
             joinAny(RESOURCES.stream().filter(freeze::coversResource).map(plan.exitsFrom::get))),
         joinAny(

@@ -3,6 +3,7 @@ package com.nightjar.skyway.engine.index;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.engine.corridor.Clause;
+import com.nightjar.skyway.model.Permits;
 import com.nightjar.skyway.model.Rule;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -71,7 +72,8 @@ class ClauseIndexTest {
     long tile = Tiles.getCorridorTile(0, 0);
     for (int handle = 0; handle < 4000; handle++) {
       index.addClause(
-          new TileConstraint(handle, 0, Rule.CORRIDOR, tile, -1L, -1L, 0, 10, 0, clause, null));
+          new TileConstraint(
+              handle, 0, Rule.CORRIDOR, tile, -1L, -1L, 0, 10, 0, clause, null, Permits.NONE));
     }
 
     IntStream.range(0, 3999).forEach(index::removeClauses);
@@ -95,7 +97,8 @@ class ClauseIndexTest {
         startSlot + drawLength(slotBits, random),
         0,
         new Clause(corridors, true, 1),
-        null);
+        null,
+        Permits.NONE);
   }
 
   /** The corridors share few chains of a small bucket. */

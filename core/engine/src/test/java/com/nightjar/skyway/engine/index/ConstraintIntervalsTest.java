@@ -2,6 +2,7 @@ package com.nightjar.skyway.engine.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nightjar.skyway.model.Permits;
 import com.nightjar.skyway.model.Rule;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +22,18 @@ class ConstraintIntervalsTest {
       long end = start + 1 + random.nextInt(1 << random.nextInt(8));
       constraints.add(
           new TileConstraint(
-              handle, 0, Rule.NOISE, 0, 1 + random.nextInt(7), -1, start, end, 0, null, null));
+              handle,
+              0,
+              Rule.NOISE,
+              0,
+              1 + random.nextInt(7),
+              -1,
+              start,
+              end,
+              0,
+              null,
+              null,
+              Permits.NONE));
       intervals.addConstraint(constraints.getLast(), handle);
       while (constraints.size() > 1 && random.nextInt(10) < (handle / 1000 == 1 ? 7 : 2)) {
         TileConstraint removed = constraints.remove(random.nextInt(constraints.size()));

@@ -109,6 +109,6 @@ class ReservationIndexTest {
 
   private static TileFootprint createFootprint(int units, Area area) {
     return new TileFootprint(
-        units, 60, false, List.of(area), List.of(), List.of(), Plan.Options.DEFAULT);
+        units, 60, false, List.of(area), List.of(), List.of(), Plan.Options.DEFAULT, new byte[0]);
   }
 }

@@ -82,7 +82,9 @@ final class ClosureFiling {
     this.request = request;
     freeze = request.constraints().getFirst();
     retryCount = request.options().retryCount();
-    versions = new ClosureVersions(replica, PlanCodec.encodePlan(request, airspace));
+    versions =
+        new ClosureVersions(
+            replica, PlanCodec.encodePlan(request, airspace), /* ignoresPermits= */ false);
     // Positions may lead or lag the service time, so only the age of the request carries over.
     long ageMicros = TimeUnit.NANOSECONDS.toMicros(replica.getTimeNanos() - asOfNanos);
     readStartPosition = replica.getClockPosition();

@@ -65,8 +65,8 @@ public final class ClosureService {
   }
 
   /**
-   * Yields the plans to cancel in place of {@code id}: its last extension, and the freeze of any
-   * concurrent request that failed before it merged the two.
+   * Yields the plans to cancel in place of {@code id}: its last extension or change of permits, and
+   * the freeze of any concurrent request that failed before it merged the two.
    */
   public CompletableFuture<ClosureAnswer> getClosure(RequestContext context, PlanId id) {
     context.caller().authorizeReading();
@@ -82,7 +82,7 @@ public final class ClosureService {
                   context.caller().authorizeReading(decided);
                   return Closures.findOnlyFreeze(decided.plan().decodePlan()) == null
                       ? CompletableFuture.completedFuture(List.of())
-                      : new ClosureVersions(replica, decided.plan())
+                      : new ClosureVersions(replica, decided.plan(), /* ignoresPermits= */ true)
                           .listVersions(context, result.through());
                 },
                 workers);

@@ -53,9 +53,11 @@ final class ClosureVersions {
   private final PlanId id;
   private final Plan closure;
   private final Constraint.Freeze freeze;
+  private final boolean ignoresPermits;
 
   /** {@code plan} has {@link Closures#findOnlyFreeze only a freeze}. */
-  ClosureVersions(ReplicaCalls replica, EncodedPlan plan) {
+  ClosureVersions(ReplicaCalls replica, EncodedPlan plan, boolean ignoresPermits) {
+    this.ignoresPermits = ignoresPermits;
     this.replica = replica;
     id = plan.id();
     closure = plan.decodePlan();
@@ -115,7 +117,9 @@ final class ClosureVersions {
     }
     Plan plan = encoded.decodePlan();
     return Closures.findOnlyFreeze(plan) instanceof Constraint.Freeze other
-            && other.withWindow(freeze.window()).equals(freeze)
+            && (ignoresPermits ? other.withPermits(freeze.permits()) : other)
+                .withWindow(freeze.window())
+                .equals(freeze)
             && Objects.equals(plan.options().contingencyFor(), closure.options().contingencyFor())
         ? other
         : null;

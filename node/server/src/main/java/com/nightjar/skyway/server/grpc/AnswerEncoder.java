@@ -227,6 +227,8 @@ final class AnswerEncoder {
         .addAllCells(area.cells())
         .addAllLayers(area.layers())
         .setReason(area.reason())
+        .setExempt(area.exempt())
+        .setBindsEmergencies(area.bindsEmergencies())
         .setWindow(
             SkywayProto.Window.newBuilder()
                 .setStart(PlanEncoder.encodeTime(area.start()))

@@ -1,6 +1,7 @@
 package com.nightjar.skyway.server.grpc;
 
 import com.google.protobuf.Timestamp;
+import com.nightjar.skyway.model.Aircraft;
 import com.nightjar.skyway.model.Amendment;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Cells;
@@ -74,6 +75,9 @@ public final class PlanEncoder {
     }
     if (options.ruleVersion() != RuleVersion.DEFAULT) {
       builder.setRuleVersion(options.ruleVersion().getNumber());
+    }
+    if (options.aircraft() instanceof Aircraft aircraft) {
+      builder.setAircraftId(aircraft.id()).setContact(aircraft.contact());
     }
     if (options.exit() instanceof FreezeExit exit) {
       builder.setExit(encodePosition(exit.getOrigin()));
@@ -161,6 +165,8 @@ public final class PlanEncoder {
           builder.setFreeze(
               SkywayProto.Constraint.Freeze.newBuilder()
                   .addAllCells(formatCells(freeze.cells()))
+                  .addAllExemptOperators(freeze.permits().exemptOperators())
+                  .setBindsEmergencies(freeze.permits().bindsEmergencies())
                   .addAllLayers(
                       freeze.layerMask() == Constraint.Freeze.ALL_LAYERS
                           ? List.of()

@@ -9,6 +9,7 @@ import com.nightjar.skyway.api.JsonInput;
 import com.nightjar.skyway.api.PlanReader;
 import com.nightjar.skyway.api.Rfc3339;
 import com.nightjar.skyway.api.RoutingRequest;
+import com.nightjar.skyway.model.Aircraft;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.AmendRequest;
 import com.nightjar.skyway.model.Amendment;
@@ -16,6 +17,7 @@ import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.FreezeExit;
 import com.nightjar.skyway.model.Noise;
+import com.nightjar.skyway.model.Permits;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanAnnotations;
 import com.nightjar.skyway.model.PlanId;
@@ -121,7 +123,8 @@ final class RequestDecoder {
         PlanReader.parseIds(plan.getUnlessStartedExceptList()),
         plan.getRetryCount(),
         plan.hasAmendment() ? decodeAmendment(plan.getAmendment()) : null,
-        decodeAnnotations(plan));
+        decodeAnnotations(plan),
+        Aircraft.createIfStated(plan.getAircraftId(), plan.getContact()));
   }
 
   private static PlanAnnotations decodeAnnotations(SkywayProto.Plan plan) {
@@ -213,7 +216,8 @@ final class RequestDecoder {
             decodeCells("constraints.cells", freeze.getCellsList()),
             freeze.getLayersCount() == 0
                 ? Constraint.Freeze.ALL_LAYERS
-                : decodeLayers("constraints.layers", freeze.getLayersList()));
+                : decodeLayers("constraints.layers", freeze.getLayersList()),
+            new Permits(freeze.getExemptOperatorsList(), freeze.getBindsEmergencies()));
       }
       case CORRIDOR_CLOSURE -> decodeCorridors(terms, true, constraint.getCorridorClosure());
       case CORRIDOR_ACCESS -> decodeCorridors(terms, false, constraint.getCorridorAccess());

@@ -113,7 +113,9 @@ public final class ClearanceReader {
     Denial denialIfOpen = isEarly ? Denial.TOO_EARLY : denialIfStarted;
     return findCrossedClosures(context, decided.getId(), flight, bound)
         .thenCompose(result -> {
-          boolean isOpen = result.value().isEmpty() || flight.isEmergency();
+          boolean isOpen =
+              result.value().stream()
+                  .allMatch(area -> flight.isEmergency() && !area.bindsEmergencies());
           return createAnswer(
               context,
               decided,

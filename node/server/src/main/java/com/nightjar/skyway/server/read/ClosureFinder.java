@@ -8,6 +8,7 @@ import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.Closures;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.Permits;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanRecord;
@@ -37,6 +38,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the freezes and capacity caps of 0 over an area, and the flights under one. */
 public final class ClosureFinder {
@@ -105,7 +107,8 @@ public final class ClosureFinder {
                             restrictClosure(closure, area.window())
                                 .withCells(area.cells().intersectCells(closure.cells()));
                         if (part.cells().size() > 0 && isSelected.test(part)) {
-                          List<ClosedArea> periods = describeClosure(id, part);
+                          List<ClosedArea> periods =
+                              describeClosure(id, part, context.caller().operator());
                           PlanValidator.requireLimit(
                               "closed cells",
                               cellCount.addAndGet((long) periods.size() * part.cells().size()),
@@ -268,7 +271,9 @@ public final class ClosureFinder {
   }
 
   /** Returns one entry for each run of slots that {@code closure} covers. */
-  private List<ClosedArea> describeClosure(PlanId id, Constraint.CellConstraint closure) {
+  private List<ClosedArea> describeClosure(
+      PlanId id, Constraint.CellConstraint closure, @Nullable String operator) {
+    Permits permits = Closures.getPermits(closure);
     List<String> cells = closure.cells().stream().mapToObj(Cells::formatCell).toList();
     List<Integer> layers =
         BitSet.valueOf(
@@ -284,7 +289,9 @@ public final class ClosureFinder {
                 layers,
                 Instant.ofEpochSecond(run.getStartSeconds()),
                 Instant.ofEpochSecond(run.getEndSeconds()),
-                closure.terms().reason()))
+                closure.terms().reason(),
+                operator != null && permits.exemptsOperator(operator),
+                permits.bindsEmergencies()))
         .toList();
   }
 

@@ -1,11 +1,13 @@
 package com.nightjar.skyway.server.request;
 
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.Closures;
 import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.Evidence;
 import com.nightjar.skyway.model.Noise;
+import com.nightjar.skyway.model.Permits;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
@@ -31,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Removes other operators' flights from what a caller is told. A plan that reserves airspace is
  * private, and so is its id, which holds a hash of its labels and its first zone. The constraints
- * of an admitted plan are public.
+ * of an admitted plan are public, apart from other operators' permits.
  */
 public final class Disclosure {
   private final Supplier<Airspace> airspace;
@@ -166,7 +168,7 @@ public final class Disclosure {
     }
     return new PlanRecord(
         new DecidedPlan(
-            encodePublicPart(decided.plan()), decided.position(), verdict, Evidence.EMPTY),
+            encodePublicPart(caller, decided.plan()), decided.position(), verdict, Evidence.EMPTY),
         redactId(record.replacement(), _ -> false));
   }
 
@@ -177,7 +179,7 @@ public final class Disclosure {
         : new Replacement(PlanId.REDACTED, replacement.position(), replacement.clockOffsetMicros());
   }
 
-  private EncodedPlan encodePublicPart(EncodedPlan encoded) {
+  private EncodedPlan encodePublicPart(Caller caller, EncodedPlan encoded) {
     Plan plan = encoded.decodePlan();
     boolean isFlight = plan.isFlight();
     Plan publicPart =
@@ -188,7 +190,14 @@ public final class Disclosure {
             Noise.UNSTATED,
             false,
             List.of(),
-            plan.constraints(),
+            Closures.editPermits(
+                plan.constraints(),
+                permits ->
+                    new Permits(
+                        permits.exemptOperators().stream()
+                            .filter(name -> name.equals(caller.operator()))
+                            .toList(),
+                        permits.bindsEmergencies())),
             plan.constraints().isEmpty() ? List.of(PlanId.REDACTED) : List.of());
     return new EncodedPlan(
         isFlight ? PlanId.REDACTED : encoded.id(),

@@ -183,7 +183,8 @@ final class OverloadRepair {
             .withOptions(
                 new Plan.Options(
                         options.ruleVersion(), options.exit(), options.contingencyFor(), false)
-                    .withAnnotations(options.annotations()));
+                    .withAnnotations(options.annotations())
+                    .withAircraft(options.aircraft()));
     Plan reduced =
         new PlanReducer(airspace, activeSet, this::findFlightWindow).reducePlan(remainder);
     return reduced.findEnclosingWindow() != null

@@ -268,7 +268,9 @@ class ClearanceAndScopeTest {
                   List.of(0, 1, 2, 3),
                   Instant.ofEpochSecond(TestServer.WINDOW.getStartSeconds()),
                   Instant.ofEpochSecond(TestServer.WINDOW.getEndSeconds()),
-                  ""));
+                  "",
+                  /* exempt= */ false,
+                  /* bindsEmergencies= */ false));
     }
   }
 

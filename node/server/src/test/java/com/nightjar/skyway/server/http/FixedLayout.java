@@ -75,7 +75,7 @@ record FixedLayout(Layout layout) implements LayoutService {
 
   @Override
   public ClusterVersion getClusterVersion() {
-    return ClusterVersion.OLDEST;
+    return ClusterVersion.LATEST;
   }
 
   @Override

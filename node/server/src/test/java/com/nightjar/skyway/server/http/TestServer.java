@@ -1,11 +1,13 @@
 package com.nightjar.skyway.server.http;
 
 import com.nightjar.skyway.api.AirspaceJson;
+import com.nightjar.skyway.model.Aircraft;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.FreezeExit;
 import com.nightjar.skyway.model.Noise;
+import com.nightjar.skyway.model.Permits;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanAnnotations;
 import com.nightjar.skyway.model.PlanId;
@@ -153,7 +155,8 @@ public final class TestServer implements AutoCloseable {
                         List.of(new WeeklySchedule.Period(DayOfWeek.SUNDAY, 79_200, 30))),
                     "Night"),
                 cells,
-                0b11),
+                0b11,
+                new Permits(List.of("bolt", "city"), true)),
             new Constraint.CorridorConstraint(window, true, List.of("north", "south"), 1),
             new Constraint.CorridorConstraint(window, false, List.of("south"), 1));
     return new Plan(
@@ -168,6 +171,7 @@ public final class TestServer implements AutoCloseable {
         new Plan.Options(
                 RuleVersion.DEFAULT, new FreezeExit(CELL, 2, window.startNanos()), null, true)
             .withRetryCount(2)
+            .withAircraft(new Aircraft("N123AB", "+1 555 0100"))
             .withAnnotations(
                 PlanAnnotations.NONE
                     .withFlightStart(window.startNanos() - 1)

@@ -1,0 +1,90 @@
+package com.nightjar.skyway.cli.user;
+
+import com.nightjar.skyway.api.PlanStatus;
+import com.nightjar.skyway.api.SubmitAnswer;
+import com.nightjar.skyway.cli.ConnectionOptions;
+import com.nightjar.skyway.cli.UsageException;
+import com.nightjar.skyway.client.SkywayClient;
+import com.nightjar.skyway.model.Permits;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanId;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Changes whom closures bind. Each is replaced atomically, so it is never open in between. */
+@Command(
+    name = "permit",
+    description = "Grants or revokes operators' permits to fly in your closures.")
+public final class PermitCommand implements Callable<Integer> {
+  @Option(
+      names = "--grant",
+      paramLabel = "OPERATOR",
+      description = "Exempt this operator. Repeatable.")
+  private List<String> grantedOperators = new ArrayList<>();
+
+  @Option(
+      names = "--revoke",
+      paramLabel = "OPERATOR",
+      description = "Bind this operator again. Repeatable.")
+  private List<String> revokedOperators = new ArrayList<>();
+
+  @Option(
+      names = "--bind-emergencies",
+      arity = "1",
+      paramLabel = "true|false",
+      description = "Whether emergencies need a permit too.")
+  private @Nullable Boolean bindsEmergencies;
+
+  @Mixin private PlanSelector selector;
+  @Mixin private ConnectionOptions connection;
+  @Mixin private Output output;
+
+  @Override
+  public Integer call() throws IOException {
+    if (grantedOperators.isEmpty() && revokedOperators.isEmpty() && bindsEmergencies == null) {
+      throw new UsageException("expected --grant, --revoke or --bind-emergencies");
+    }
+    if (!Collections.disjoint(grantedOperators, revokedOperators)) {
+      throw new UsageException("--grant and --revoke name the same operator");
+    }
+    int exitCode = CommandLine.ExitCode.OK;
+    try (SkywayClient client = connection.openClient()) {
+      for (PlanId id : selector.listClosureIds(client, connection)) {
+        SubmitAnswer answer = client.changePermits(id, this::editPermits);
+        printAnswer(client, answer);
+        exitCode = Math.max(exitCode, Output.getExitCode(answer.status()));
+      }
+    }
+    return exitCode;
+  }
+
+  private Permits editPermits(Permits permits) {
+    return new Permits(
+        Stream.concat(permits.exemptOperators().stream(), grantedOperators.stream())
+            .filter(operator -> !revokedOperators.contains(operator))
+            .toList(),
+        Objects.requireNonNullElse(bindsEmergencies, permits.bindsEmergencies()));
+  }
+
+  private void printAnswer(SkywayClient client, SubmitAnswer answer) {
+    List<String> lines =
+        PlanText.describeVerdict(answer.id(), "", answer.status(), answer.conflict());
+    if (answer.status() == PlanStatus.ADMITTED
+        && client.readPlan(answer.id()).plan() instanceof Plan plan) {
+      lines.addAll(PlanText.describeContent(plan));
+    } else {
+      lines.add("  the permits may be unchanged; repeat the command");
+    }
+    output.printAnswer(answer, lines);
+  }
+}

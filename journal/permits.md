@@ -1,0 +1,29 @@
+# Who may fly in a closure?
+
+All 1,179 zones of a Swiss data set allow authorised flights, and a freeze could only prohibit them. Its one exemption, `emergency`, passed every closure of the country.
+The options below were reasoned, not measured.
+
+## Decision
+
+| question | chosen | rejected, and why |
+|---|---|---|
+| Where is a permit stored? | In the freeze, which a replacement changes | A permit plan of its own: a new effect class that relaxes a rule, so its cancellation needs certificates and feed events too. In the configuration: every change touches all zones |
+| A new rule version? | No. Cluster version 5 gates the fields, and the freeze carries its meaning | Version 3 in every new plan: no verdict of a plan without the fields changes, but each would lose the shared default options and write `rule_version` in every answer. A flight's version must not matter either: an emergency of version 2 is bound too |
+| How does the engine find them? | An object beside the freeze's index records, like a schedule | Reading the freeze's plan, as an exit does: a hub inside a zone would decode its cells for every flight |
+| When is a flight exempt? | In the guard, so it stays certified | In the rule check: it would visit each cell and slot under the freeze |
+| Two closures of one zone in a sync | The intersection of their permits | The newer one's: a copy that an interrupted run made could undo a revocation |
+
+The operator's name is decoded only where a flight meets a freeze with permits. Other plans pay one reference in their footprint, and keep their bytes, ids and digests.
+
+`aircraft_id` and `contact` are content, so a resend cannot change them unnoticed. Stubs and the public part of a plan drop them.
+
+## Checks
+
+The Z3 model has two operators and both fields, and proves the same table. The generators of the exhaustive rule, the engine's schedules, the simulator and the promise check give permits to about half of their freezes.
+The Java generators derive them from the plan's index, so existing seeds draw the same random numbers.
+
+## Limits
+
+- A closure's id is a hash of its content. An operator who knows the other fields can test a guess of the whole list.
+- An emergency may state a new exit at any time, so it can prolong its way out of a freeze that binds it.
+- A zone that its publisher renames is a new zone without permits.

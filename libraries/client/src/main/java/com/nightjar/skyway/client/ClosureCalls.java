@@ -1,0 +1,96 @@
+package com.nightjar.skyway.client;
+
+import com.nightjar.skyway.api.ListedPlan;
+import com.nightjar.skyway.api.PlanAnswer;
+import com.nightjar.skyway.api.SubmitAnswer;
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.Amendments;
+import com.nightjar.skyway.model.AreaSelection;
+import com.nightjar.skyway.model.Closures;
+import com.nightjar.skyway.model.Constraint;
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.Permits;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PlanParts;
+import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.Window;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+
+/** The calls on a saved closure that take several requests. */
+final class ClosureCalls {
+  private ClosureCalls() {}
+
+  static SubmitAnswer changePermits(SkywayClient client, PlanId id, UnaryOperator<Permits> edit) {
+    PlanAnswer closure = readActiveVersion(client, id);
+    Plan plan = Objects.requireNonNull(closure.plan());
+    List<Constraint> remaining = listRemainingConstraints(client, plan);
+    if (plan.isFlight() || remaining.stream().noneMatch(Constraint.Freeze.class::isInstance)) {
+      throw RequestException.createInvalid(
+          "plan %s is no closure, expected a freeze that has not ended and no reservations",
+          closure.id());
+    }
+    List<Constraint> edited = Closures.editPermits(remaining, edit);
+    return edited.equals(remaining)
+        ? new SubmitAnswer(
+            closure.id(),
+            closure.status(),
+            true,
+            closure.position(),
+            closure.session(),
+            null,
+            null,
+            null,
+            closure.originalId())
+        : client.submitPlan(
+            plan.withEffects(List.of(), edited, List.of(closure.id()))
+                .withOptions(Plan.Options.DEFAULT));
+  }
+
+  static List<ListedPlan> listCoveredFlights(SkywayClient client, PlanId id) {
+    Plan plan = Objects.requireNonNull(readActiveVersion(client, id).plan());
+    if (Closures.listClosures(plan).isEmpty()) {
+      throw RequestException.createInvalid(
+          "plan %s is no closure, expected a freeze or a capacity cap of 0", id);
+    }
+    Plan remaining = plan.withEffects(List.of(), listRemainingConstraints(client, plan), List.of());
+    if (!(remaining.findEnclosingWindow() instanceof Window window)) {
+      return List.of();
+    }
+    List<Constraint.CellConstraint> closures = Closures.listClosures(remaining);
+    Airspace airspace = client.getAirspace();
+    return closures.isEmpty()
+        ? List.of()
+        : client
+            .listActivePlans(PlanParts.listCells(remaining), window, AreaSelection.CELLS)
+            .stream()
+            .filter(listed ->
+                closures.stream()
+                    .anyMatch(closure ->
+                        Closures.coversFlight(
+                            closure, Objects.requireNonNull(listed.plan()), airspace)))
+            .toList();
+  }
+
+  private static PlanAnswer readActiveVersion(SkywayClient client, PlanId id) {
+    PlanAnswer answer = client.readPlan(id);
+    while (answer.current() instanceof PlanId current && !current.equals(PlanId.REDACTED)) {
+      answer = client.readPlan(current);
+    }
+    if (!Boolean.TRUE.equals(answer.active())) {
+      throw new RequestException(
+          ErrorCode.NOT_FOUND, "plan %s has no active version".formatted(id));
+    }
+    return answer;
+  }
+
+  private static List<Constraint> listRemainingConstraints(SkywayClient client, Plan plan) {
+    Airspace airspace = client.getAirspace();
+    return Amendments.clipConstraints(
+        plan.constraints(),
+        airspace.getSlotStartNanos(
+            airspace.getStartSlot(client.readServiceTime().getEpochSecond())));
+  }
+}

@@ -136,8 +136,9 @@ class ZoneSyncClusterTest extends AbstractFlightClusterTest {
             secondRun.set(new ZoneSync(client, operator, "ch", secondZones));
           }
           if (step == applyCount) {
-            catchThrowableOfType(
-                RequestException.class, () -> secondRun.get().applyChanges((_, _) -> {}));
+            RequestException _ =
+                catchThrowableOfType(
+                    RequestException.class, () -> secondRun.get().applyChanges((_, _) -> {}));
           }
           List<Integer> closed = listClosedIndexes(operator);
           listZoneIndexes(first).stream().filter(not(closed::contains)).forEach(openIndexes::add);

@@ -1,13 +1,10 @@
 package com.nightjar.skyway.cli.user;
 
-import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.core.StreamReadConstraints;
-import com.fasterxml.jackson.core.StreamReadFeature;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.nightjar.skyway.api.AnswerJson;
+import com.nightjar.skyway.api.JsonDocument;
 import com.nightjar.skyway.api.JsonInput;
 import com.nightjar.skyway.api.PlanReader;
 import com.nightjar.skyway.model.Airspace;
@@ -24,20 +21,11 @@ import java.util.regex.Pattern;
 
 /** Reads the input of {@code skyway submit}: one plan, an array of plans, or JSON Lines. */
 final class PlanFileReader {
-  private static final long MAX_FILE_BYTES = 256L << 20;
+  private static final int MAX_FILE_BYTES = 256 << 20;
 
   /** The error for a field with which the formats of {@code skyway import} usually start. */
   private static final Pattern IMPORT_FIELD_ERROR =
       Pattern.compile("(type|features|fileType|extents|title) is an unknown field");
-
-  private static final ObjectMapper MAPPER =
-      JsonMapper.builder(
-              JsonFactory.builder()
-                  .streamReadConstraints(
-                      StreamReadConstraints.builder().maxDocumentLength(MAX_FILE_BYTES).build())
-                  .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-                  .build())
-          .build();
 
   private PlanFileReader() {}
 
@@ -51,10 +39,16 @@ final class PlanFileReader {
       throws IOException {
     PlanReader reader = new PlanReader(airspace.getConfig());
     List<Plan> plans = new ArrayList<>();
-    try (JsonParser parser = MAPPER.createParser(input)) {
+    byte[] bytes = input.readNBytes(MAX_FILE_BYTES + 1);
+    if (bytes.length > MAX_FILE_BYTES) {
+      throw RequestException.createInvalid(
+          "the input has more than the limit of %d bytes", MAX_FILE_BYTES);
+    }
+    JsonDocument document = JsonDocument.decodeBytes(bytes, bytes.length);
+    try (JsonParser parser = AnswerJson.MAPPER.createParser(document.bytes())) {
       for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
         if (token != JsonToken.START_ARRAY && token != JsonToken.END_ARRAY) {
-          plans.add(readPlan(parser, reader, airspace, importErrors));
+          plans.add(readPlan(document, parser, reader, airspace, importErrors));
         }
       }
     } catch (JsonProcessingException error) {
@@ -81,13 +75,17 @@ final class PlanFileReader {
   }
 
   private static Plan readPlan(
-      JsonParser parser, PlanReader reader, Airspace airspace, IntConsumer importErrors)
+      JsonDocument document,
+      JsonParser parser,
+      PlanReader reader,
+      Airspace airspace,
+      IntConsumer importErrors)
       throws IOException {
     int lineNumber = parser.currentTokenLocation().getLineNr();
     try {
       Plan plan =
           reader.readPlan(
-              JsonInput.copyValue(parser, /* skipsUnknownFields= */ false), importErrors);
+              JsonInput.openValue(document, parser, /* skipsUnknownFields= */ false), importErrors);
       PlanValidator.validatePlan(plan, airspace);
       return plan;
     } catch (RequestException error) {

@@ -53,7 +53,7 @@ public final class AnswerJson {
 
   @FunctionalInterface
   private interface TypeReader<T> {
-    T readValue(JsonParser parser) throws IOException;
+    T readValue(JsonParser parser, DeserializationContext context) throws IOException;
   }
 
   private AnswerJson() {}
@@ -68,7 +68,10 @@ public final class AnswerJson {
   }
 
   public static <T> T parseAnswer(byte[] json, Class<T> type) throws IOException {
-    return MAPPER.readValue(json, type);
+    JsonDocument document = JsonDocument.decodeBytes(json, json.length);
+    try (JsonParser parser = MAPPER.createParser(document.bytes())) {
+      return MAPPER.readerFor(type).withAttribute(parser, document).readValue(parser);
+    }
   }
 
   private static SimpleModule createModule() {
@@ -102,7 +105,11 @@ public final class AnswerJson {
         module,
         type,
         writer,
-        parser -> reader.readValue(JsonInput.copyValue(parser, /* skipsUnknownFields= */ true)));
+        (parser, context) ->
+            reader.readValue(
+                context.getAttribute(parser) instanceof JsonDocument document
+                    ? JsonInput.openValue(document, parser, /* skipsUnknownFields= */ true)
+                    : JsonInput.copyValue(parser)));
   }
 
   private static <T> void addStringType(
@@ -111,7 +118,7 @@ public final class AnswerJson {
         module,
         type,
         (generator, value) -> generator.writeString(format.apply(value)),
-        parser -> parse.apply(parser.getText()));
+        (parser, _) -> parse.apply(parser.getText()));
   }
 
   private static <T> void addCodec(
@@ -131,7 +138,7 @@ public final class AnswerJson {
           @Override
           public T deserialize(JsonParser parser, DeserializationContext context)
               throws IOException {
-            return reader.readValue(parser);
+            return reader.readValue(parser, context);
           }
         });
   }

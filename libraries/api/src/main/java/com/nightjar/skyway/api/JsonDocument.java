@@ -9,6 +9,7 @@ import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.nightjar.skyway.model.RequestException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.Reader;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -18,21 +19,21 @@ import org.jspecify.annotations.Nullable;
  * error, so that {@link JsonScanner} needs neither paths nor line numbers.
  */
 @SuppressWarnings("ArrayRecordComponent") // A document is read once and never compared.
-record JsonDocument(byte[] bytes, int length) {
+public record JsonDocument(byte[] bytes, int length) {
   private static final byte[] BYTE_ORDER_MARK = "\ufeff".getBytes(StandardCharsets.UTF_8);
   private static final int MAX_QUOTED_LENGTH = 64;
   private static final JsonFactory UTF_8_FACTORY =
       JsonFactory.builder().disable(JsonFactory.Feature.CHARSET_DETECTION).build();
 
   /** Converts UTF-16 and UTF-32, which have a zero among their first four bytes. */
-  static JsonDocument decodeBytes(byte[] bytes, int length) throws IOException {
+  public static JsonDocument decodeBytes(byte[] bytes, int length) throws IOException {
     for (int offset = 0; offset < Math.min(length, Integer.BYTES); offset++) {
       if (bytes[offset] == 0) {
         try (JsonParser parser = JsonOutput.FACTORY.createParser(bytes, 0, length)) {
-          requireValue(parser);
-          JsonDocument document = copyValue(parser);
-          requireEnd(parser);
-          return document;
+          if (parser.getInputSource() instanceof Reader reader) {
+            byte[] converted = reader.readAllAsString().getBytes(StandardCharsets.UTF_8);
+            return new JsonDocument(converted, converted.length);
+          }
         }
       }
     }

@@ -34,19 +34,28 @@ public final class JsonInput {
   private final CellExpander expander = new CellExpander();
   private long[] cellBuffer = new long[16];
 
-  private JsonInput(JsonDocument document, boolean skipsUnknownFields) throws IOException {
+  private JsonInput(JsonDocument document, int startOffset, boolean skipsUnknownFields)
+      throws IOException {
     this.document = document;
-    scanner = new JsonScanner(document);
+    scanner = new JsonScanner(document, startOffset);
     this.skipsUnknownFields = skipsUnknownFields;
   }
 
   /**
-   * Consumes the value at the current token of {@code parser}, and returns an input at its copy. A
-   * response is read with {@code skipsUnknownFields}, because a later release may add fields.
+   * Consumes the value at the current token of {@code parser}, which reads {@code document}, and
+   * returns an input at that value. A response is read with {@code skipsUnknownFields}, because a
+   * later release may add fields.
    */
-  public static JsonInput copyValue(JsonParser parser, boolean skipsUnknownFields)
-      throws IOException {
-    return new JsonInput(JsonDocument.copyValue(parser), skipsUnknownFields);
+  public static JsonInput openValue(
+      JsonDocument document, JsonParser parser, boolean skipsUnknownFields) throws IOException {
+    int startOffset = (int) parser.currentTokenLocation().getByteOffset();
+    parser.skipChildren();
+    return new JsonInput(document, startOffset, skipsUnknownFields);
+  }
+
+  /** Consumes a value of a response that is a tree, and returns an input at its copy. */
+  static JsonInput copyValue(JsonParser parser) throws IOException {
+    return new JsonInput(JsonDocument.copyValue(parser), 0, /* skipsUnknownFields= */ true);
   }
 
   /** Reads a document that consists of exactly one value. A byte order mark is skipped. */
@@ -68,8 +77,9 @@ public final class JsonInput {
 
   private static <T> T readDocument(byte[] bytes, int length, ValueReader<T> reader) {
     try {
+      JsonDocument document = JsonDocument.decodeBytes(bytes, length);
       JsonInput input =
-          new JsonInput(JsonDocument.decodeBytes(bytes, length), /* skipsUnknownFields= */ false);
+          new JsonInput(document, document.getStartOffset(), /* skipsUnknownFields= */ false);
       T value = reader.readValue(input);
       input.scanner.requireEnd();
       return value;

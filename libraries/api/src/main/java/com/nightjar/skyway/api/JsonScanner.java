@@ -44,12 +44,12 @@ final class JsonScanner {
 
   private String decodedString = "";
 
-  /** Scans the first token. */
-  JsonScanner(JsonDocument document) throws IOException {
+  /** Scans the first token from {@code startOffset} on. */
+  JsonScanner(JsonDocument document, int startOffset) throws IOException {
     this.document = document;
     bytes = document.bytes();
     length = document.length();
-    scanValue(skipWhitespace(document.getStartOffset()));
+    scanValue(skipWhitespace(startOffset));
   }
 
   int getKind() {

@@ -3,7 +3,9 @@
 import json
 import os
 import shutil
+import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -78,7 +80,8 @@ def check_start_fails(cluster: Cluster, launcher: Path, name: str, version: int)
     assert f"needs cluster version {version}" in result.output
 
 
-def kill_nodes_during_finalization(cluster: Cluster, version: int) -> None:
+def interrupt_finalization(cluster: Cluster, version: int) -> None:
+    """Kills the command as soon as all nodes are pinned."""
     files = [get_version_file(cluster, name) for name in cluster.names]
     command = cluster.start_command("cluster", "finalize")
     wait_until(
@@ -88,7 +91,6 @@ def kill_nodes_during_finalization(cluster: Cluster, version: int) -> None:
         0.001,
     )
     command.kill()
-    cluster.kill_nodes()
 
 
 @needs_two_builds
@@ -117,7 +119,8 @@ def test_upgrade_rollback_and_finalization_fail_no_plan(kills_nodes: bool, airsp
         assert f"{old_version}, supports {new_version}" in cluster.run_command("cluster", "status").stdout
 
         if kills_nodes:
-            kill_nodes_during_finalization(cluster, new_version)
+            interrupt_finalization(cluster, new_version)
+            cluster.kill_nodes()
             files = read_files(cluster.data_root)
             for name in cluster.names:
                 check_start_fails(cluster, PREVIOUS_LAUNCHER, name, new_version)
@@ -164,6 +167,75 @@ def test_abort_permits_a_rollback() -> None:
         assert cluster.submit_plan(create_plan("authority", "delayed", change=change), None)["status"] == "excluded"
         restart_nodes_in_turn(cluster, PREVIOUS_LAUNCHER, cluster.names)
         assert cluster.read_plan(plan_id)["active"]
+
+
+def upgrade_stopped_cluster(cluster: Cluster) -> int:
+    """Returns the cluster version that a finalization would activate."""
+    (version,) = read_versions(cluster, "active")
+    cluster.terminate_nodes()
+    start_nodes(cluster, CURRENT_LAUNCHER)
+    return version + 1
+
+
+@needs_two_builds
+@pytest.mark.parametrize("filing_seconds", [0, 0.15, 0.25])
+def test_earlier_release_on_an_empty_disk_follows_the_outcome_of_an_interrupted_finalization(
+    filing_seconds: float,
+) -> None:
+    with Cluster(launcher=PREVIOUS_LAUNCHER, shard_count=2, has_proxies=True, proxy_delay_seconds=0.1) as cluster:
+        cells = [cells[0] for cells in cluster.group_cells_by_shard()]
+        plan_id = cluster.submit_plan(create_flight("before", cluster.get_time() + 3600, cells=cells))["id"]
+        version = upgrade_stopped_cluster(cluster)
+        *other_names, erased_name = cluster.names
+        interrupt_finalization(cluster, version)
+        time.sleep(filing_seconds)
+        cluster.kill_nodes(erased_name)
+        cluster.signal_nodes(signal.SIGSTOP, *other_names)
+        cluster.erase_disk(erased_name)
+        cluster.launcher = PREVIOUS_LAUNCHER
+        cluster.launch_nodes(erased_name)
+        cluster.wait_until_live(erased_name)
+        cluster.signal_nodes(signal.SIGCONT, *other_names)
+
+        # The outcome of the interrupted request is open, so this change races with it.
+        cluster.launcher = CURRENT_LAUNCHER
+        cluster.wait_until_healthy(*other_names)
+        cluster.run_command("cluster", "finalize", "--abort", check=False)
+        time.sleep(5)
+        reports = [cluster.require_answer("/v1/status", node=name)["cluster_version"] for name in other_names]
+        (active_version,) = {report[field] for report in reports for field in ("active", "pinned")}
+        print(f"the active version is {active_version}")
+        if active_version == version:
+            assert cluster.processes.pop(erased_name).wait_for_result(30, check=False).exit_code == 1
+            start_nodes(cluster, CURRENT_LAUNCHER, erased_name)
+        assert cluster.poll_until_healthy(timeout_seconds=60)
+        assert cluster.read_plan(plan_id, node=erased_name)["active"]
+        cluster.submit_plan(create_flight("after", cluster.get_time() + 7200, cells=cells), node=erased_name)
+        check_messages_and_digests(cluster)
+
+
+@needs_two_builds
+def test_finalization_waits_for_an_isolated_node_and_reaches_every_shard() -> None:
+    with Cluster(launcher=PREVIOUS_LAUNCHER, shard_count=2, has_proxies=True, proxy_delay_seconds=0.1) as cluster:
+        version = upgrade_stopped_cluster(cluster)
+        isolated_name = cluster.names[-1]
+        cluster.isolate_node(isolated_name)
+        assert cluster.run_command("cluster", "finalize", check=False).exit_code != 0
+        assert read_versions(cluster, "pinned") == {version - 1}
+        cluster.heal_links()
+        cluster.wait_until_healthy()
+
+        interrupt_finalization(cluster, version)
+        time.sleep(0.15)
+        cluster.isolate_node(isolated_name)
+        cluster.kill_nodes(isolated_name)
+        check_start_fails(cluster, PREVIOUS_LAUNCHER, isolated_name, version)
+        cluster.heal_links()
+        start_nodes(cluster, CURRENT_LAUNCHER, isolated_name)
+        assert f" {version}" in cluster.run_command("cluster", "finalize").stdout
+
+        assert poll_until(lambda: read_versions(cluster, "active") == {version}, 5)
+        check_messages_and_digests(cluster)
 
 
 def test_release_refuses_a_later_cluster_version() -> None:

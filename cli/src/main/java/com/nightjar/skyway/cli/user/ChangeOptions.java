@@ -143,9 +143,8 @@ public final class ChangeOptions {
 
   /** Prints the outcome, and returns the exit code. */
   public int printReport(Report report) {
-    List<String> lines = new ArrayList<>();
     long version = report.version();
-    lines.add(
+    return printReport(report,
         switch (report.outcome()) {
           case APPLIED -> "applied: the configuration is now version " + version;
           case UNCHANGED -> "unchanged: version " + version + " already has this setting";
@@ -155,6 +154,11 @@ public final class ChangeOptions {
           case UNDECIDED ->
               "undecided: the change may still apply; it is safe to run the command again";
         });
+  }
+
+  /** Prints the outcome with {@code summary} as its first line, and returns the exit code. */
+  int printReport(Report report, String summary) {
+    List<String> lines = new ArrayList<>(List.of(summary));
     ViolationsAnswer violations = report.violations();
     if (violations != null && !violations.ids().isEmpty()) {
       violations.ids().forEach(id -> lines.add("  conflicts with " + id));
@@ -188,8 +192,8 @@ public final class ChangeOptions {
     adoptionByNode.values().removeIf(CompletableFuture::join);
     printProgress(
         adoptionByNode.isEmpty()
-            ? "all nodes have version " + version
-            : "these nodes have not confirmed version %d yet: %s"
+            ? "all nodes have configuration version " + version
+            : "these nodes have not confirmed configuration version %d yet: %s"
                 .formatted(version, adoptionByNode.keySet()));
   }
 
@@ -219,7 +223,7 @@ public final class ChangeOptions {
     }
     PlanId id = client.computePlanId(plan);
     printProgress(
-        "changing version %d, which needs a vote from every partition".formatted(version));
+        "changing configuration version %d, which needs a vote from every partition".formatted(version));
     SubmitAnswer answer;
     try {
       answer = client.submitPlan(plan);

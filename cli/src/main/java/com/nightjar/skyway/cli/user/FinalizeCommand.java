@@ -34,6 +34,9 @@ final class FinalizeCommand implements Callable<Integer> {
       description = "Cancels an unfinished finalization, so that a rollback is possible again.")
   private boolean isAbort;
 
+/** The cluster version after the change. */
+private int clusterVersion;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (SkywayClient client = change.getConnection().openClient()) {
@@ -45,7 +48,12 @@ final class FinalizeCommand implements Callable<Integer> {
       if (report.outcome() == ChangeOptions.Outcome.APPLIED) {
         waitForPinRemoval(client);
       }
-      return change.printReport(report);
+      return switch (report.outcome()) {
+        case APPLIED -> change.printReport(report, (isAbort ? "applied: the cluster version stays %d, and a rollback is possible" : "applied: the cluster version is now %d").formatted(clusterVersion));
+        case UNCHANGED -> change.printReport(report, "unchanged: cluster version %d is already final".formatted(clusterVersion));
+        case WOULD_APPLY -> change.printReport(report, "dry run: the cluster version would be " + clusterVersion);
+        case REFUSED, SUPERSEDED, UNDECIDED -> change.printReport(report);
+      };
     }
   }
 
@@ -63,7 +71,8 @@ final class FinalizeCommand implements Callable<Integer> {
         reports.stream()
             .mapToInt(VersionReport::latest)
             .reduce(ClusterVersion.LATEST.getNumber(), Math::max);
-    if (latest <= active) {
+    clusterVersion = isAbort ? active : Math.max(active, latest);
+ if (latest <= active) {
       if (isAbort) {
         throw RequestException.createInvalid(
             "cluster version %d is already final, so no rollback is possible", active);

@@ -266,7 +266,7 @@ class ExitCodeClusterTest {
 
     assertThat(result.exitCode()).as("%s", result).isEqualTo(Output.EXIT_NOT_ADMITTED);
     assertThat(result.output()).contains("conflicts with " + id).doesNotContain("--start");
-    assertThat(result.errors()).containsOnlyOnce("changing version");
+    assertThat(result.errors()).containsOnlyOnce("changing configuration version");
   }
 
   @Test

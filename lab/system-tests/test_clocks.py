@@ -23,7 +23,6 @@ CAPACITY_CHANGE = create_plan(
 
 
 @pytest.mark.slow
-@pytest.mark.known_bug("minority-clock-sets-time")
 def test_attested_majority_serves_while_one_of_its_clocks_is_ahead():
     with create_small_cluster() as cluster:
         majority = cluster.names[:2]
@@ -33,7 +32,9 @@ def test_attested_majority_serves_while_one_of_its_clocks_is_ahead():
         cluster.launch_nodes(majority[1], environment=create_clock_environment(DAY_SECONDS))
         cluster.wait_until_live(*majority)
         time.sleep(3)
-        cluster.run_command("cluster", "attest", "--no-session", check=False)
+        assert not cluster.are_healthy(majority[0])
+        cluster.run_command("cluster", "confirm-time", format_time(cluster.get_time()))
+        cluster.run_command("cluster", "attest", "--no-session")
         assert cluster.poll_until_healthy(*majority, timeout_seconds=15), cluster.read_health(*majority)
 
 

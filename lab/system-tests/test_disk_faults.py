@@ -11,8 +11,8 @@ from cluster_harness.disk_faults import DiskFaults
 from cluster_harness.scenarios import DAY_SECONDS, advance_clocks, create_indexed_flight, create_small_cluster
 
 
-@pytest.mark.known_bug("slow-disk-stops-node")
-def test_bare_majority_decides_while_each_log_write_takes_6_seconds():
+@pytest.mark.parametrize("write_seconds", [2, 4, 8])
+def test_bare_majority_decides_every_plan_while_log_writes_are_slow(write_seconds):
     with create_small_cluster(auto_start=False) as cluster, ThreadPoolExecutor(100) as executor:
         slow_node, client_node, failed_node = cluster.names
         faults = DiskFaults(cluster.directory)
@@ -21,17 +21,17 @@ def test_bare_majority_decides_while_each_log_write_takes_6_seconds():
         cluster.wait_until_healthy()
         cluster.kill_nodes(failed_node)
         time.sleep(3)
-        faults.delay_writes(".log", 6000)
+        faults.delay_writes(".log", 1000 * write_seconds)
         time.sleep(3)
         futures = []
         for index in range(100):
             flight = create_indexed_flight(f"flight-{index}", index)
             futures.append(
-                executor.submit(cluster.send_request, "/v1/plans", flight, node=client_node, timeout_seconds=12)
+                executor.submit(cluster.send_request, "/v1/plans?wait_ms=25000", flight, node=client_node)
             )
             time.sleep(0.2)
         count_by_status = collections.Counter(future.result().status for future in futures)
-        assert count_by_status[200] >= 50, count_by_status
+        assert count_by_status[200] == 100, count_by_status
 
 
 def test_node_with_an_unreadable_file_recovers_from_its_peers():

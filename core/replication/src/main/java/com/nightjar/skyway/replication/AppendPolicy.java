@@ -71,7 +71,7 @@ final class AppendPolicy {
         long verdictMicros =
             link.delay.getMinRoundTripMicros() / 2
                 + (isPrompt ? member.flushIntervalMicros : health.getSuspicionTimeoutMicros())
-                + estimateVerdictMicros(getPeerLeadMicros(link), report.quorumRoundTripMicros());
+                + estimateVerdictMicros(report.appendLeadMicros(), report.quorumRoundTripMicros());
         if (verdictMicros < lowestMicros) {
           selected = link.peer;
           lowestMicros = verdictMicros;
@@ -79,13 +79,6 @@ final class AppendPolicy {
       }
     }
     return health.hasMajority() ? selected : -1;
-  }
-
-  /** Returns the peer's append lead, plus the lead of its position clock if that exceeds 1 s. */
-  private long getPeerLeadMicros(PeerLink link) {
-    long clockLeadMicros = link.getClockLeadMicros(clock);
-    return link.getReport().link().appendLeadMicros()
-        + (clockLeadMicros > FailureDetector.MAX_CLOCK_SKEW_MICROS ? clockLeadMicros : 0);
   }
 
   /** A forwarded proposal also returns as an entry, so it avoids a link that may be filling. */

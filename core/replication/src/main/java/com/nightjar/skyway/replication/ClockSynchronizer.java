@@ -1,7 +1,10 @@
 package com.nightjar.skyway.replication;
 
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
@@ -17,6 +20,10 @@ final class ClockSynchronizer {
   /** A wall clock that is this far behind the log is wrong. Positions lead the time by less. */
   private static final long MAX_LOG_LEAD_MICROS = 3 * PositionClock.MAX_BUDGET_MICROS;
 
+  /** Exceeds the lead of a horizon or seal over the clocks of a majority. */
+  private static final long MAX_HORIZON_LEAD_MICROS =
+      Timing.HORIZON_LEAD_MICROS + WatermarkLead.MAX_LEAD_MICROS + QuorumFloor.MAX_LEAD_MICROS;
+
   private final MemberState member;
   private final MemberClock clock;
   private final PeerGroup peers;
@@ -26,11 +33,8 @@ final class ClockSynchronizer {
   /** The highest position clock that another shard has reported since the last flush. */
   private long reachedMicros;
 
-  /**
-   * The highest wall clock offset that may be right, if the members' wall clocks do not demand a
-   * forward step of the service time. Otherwise {@link Long#MIN_VALUE}.
-   */
-  private long maxPlausibleOffset = Long.MIN_VALUE;
+  /** The time that an operator has stated during this recovery. */
+  private OptionalLong statedOffset = OptionalLong.empty();
 
   private long shardCorrectionMicros;
   private long predecessorMicros;
@@ -47,7 +51,7 @@ final class ClockSynchronizer {
   }
 
   /** See {@link Replicator#followShards}. */
-  void followShards(long differenceMicros, long positionMicros, long serviceMicros) {
+  void followShards(long differenceMicros, long positionMicros, long floorMicros) {
     // The members may hear different shards, so a large correction could separate them.
     shardCorrectionMicros =
         Math.clamp(
@@ -55,16 +59,24 @@ final class ClockSynchronizer {
             -ServiceClock.MAX_SMALL_CORRECTION_MICROS,
             ServiceClock.MAX_SMALL_CORRECTION_MICROS);
     reachedMicros = Math.max(reachedMicros, positionMicros);
-    clock.position.followSlowedClock(clock.getNowMicros(), positionMicros, serviceMicros);
-    followWithinWallClocks(positionMicros);
+    // A shard's first start has no budget, so its floor may be wrong by any amount.
+    if (member.isVoting
+        && clock.position.canStepTo(floorMicros - clock.getNowMicros(), getTargetOffsetMicros())) {
+      clock.floor.raiseFloor(floorMicros);
+    }
   }
 
   void followPredecessor(long positionMicros) {
     predecessorMicros = Math.max(predecessorMicros, positionMicros);
   }
 
-  void removeLag() {
-    clock.position.raiseClock(clock.getNowMicros(), getTargetOffsetMicros());
+  /** See {@link OperatorStatement.CurrentTime}. */
+  void confirmTime(long unixMicros) {
+    if (member.isVoting) {
+      clock.position.raiseClock(clock.getNowMicros(), getTargetOffsetMicros());
+    } else {
+      statedOffset = OptionalLong.of(unixMicros - clock.getNowMicros());
+    }
   }
 
   long getLagMicros() {
@@ -95,14 +107,15 @@ final class ClockSynchronizer {
 
   void steerClocks() {
     isServiceTimeConfirmed = false;
-    maxPlausibleOffset = Long.MIN_VALUE;
     // The clocks of a paused process have kept running.
     if (member.hasRecoveryQuorum || member.wasPausedAsVoter) {
       hasFollowedPeers = true;
+      statedOffset = OptionalLong.empty();
       followPeers(clock.getNowMicros());
     } else {
       startClocks(clock.getNowMicros());
     }
+    applyFloor(clock.getNowMicros());
     reachedMicros = 0;
   }
 
@@ -112,6 +125,8 @@ final class ClockSynchronizer {
     Predicate<PeerLink> isVoter = link -> link.delay.hasSample() && link.getReport().isVoting();
     int voterCount = collectOffsets(isVoter, PeerLink::getServiceOffsetMicros);
     long startMicros;
+    long decidedMicros =
+        Positions.getMicros(Math.max(findClosedPosition(), peers.findHighestStoredPosition()));
     member.hasClockQuorum = true;
     if (voterCount > 0) {
       clock.service.setOffset(sortAndGetMedian(voterCount));
@@ -129,6 +144,7 @@ final class ClockSynchronizer {
           (member.isSuccessor && loggedPosition == 0)
               || (count >= member.majority
                   && (isOffsetConfirmed(count, 0)
+                      || startAtStatedTime(count)
                       || startWithoutSlowClocks(count, Positions.getMicros(loggedPosition) - now)));
       // A member that recovers again still validates requests, so it takes no unconfirmed time.
       if (hasFollowedPeers && !member.hasClockQuorum) {
@@ -143,11 +159,34 @@ final class ClockSynchronizer {
                       ? findPredecessorMicros(now)
                       : Positions.getMicros(loggedPosition),
                   clock.getServiceMicros());
+      // The floor is not stored, but the horizons show where it was. A part of a plan from another
+      // shard can be at any position.
+      long loggedFloorMicros = Positions.getMicros(loggedPosition) - MAX_HORIZON_LEAD_MICROS;
+      if (loggedFloorMicros
+          <= Math.max(clock.getServiceMicros(), decidedMicros) + MAX_LOG_LEAD_MICROS) {
+        startMicros = Math.max(startMicros, loggedFloorMicros);
+      }
     }
     // Watermarks follow the clock, so one below the decided plans would decide nothing more.
-    long decidedMicros =
-        Positions.getMicros(Math.max(findClosedPosition(), peers.findHighestStoredPosition()));
     clock.position.startClock(now, Math.max(startMicros, decidedMicros) - now);
+  }
+
+  /**
+   * Sets the service time to that of the {@code count} offsets which is nearest to the stated time,
+   * and returns whether there is one.
+   */
+  private boolean startAtStatedTime(int count) {
+    if (statedOffset.isEmpty()) {
+      return false;
+    }
+    long stated = statedOffset.getAsLong();
+    Optional<Long> nearest =
+        Arrays.stream(offsets, 0, count)
+            .filter(offset -> Math.abs(offset - stated) <= PositionClock.MAX_BUDGET_MICROS)
+            .boxed()
+            .min(Comparator.comparingLong(offset -> Math.abs(offset - stated)));
+    nearest.ifPresent(clock.service::setOffset);
+    return nearest.isPresent();
   }
 
   /**
@@ -185,45 +224,33 @@ final class ClockSynchronizer {
 
   private void followPeers(long now) {
     long reachedOffset = Math.max(reachedMicros, predecessorMicros) - now;
-    // No stamp leads its clock by the budget, so a clock from before a restart closed the streams.
-    long closedOffset = Positions.getMicros(findClosedPosition()) - now;
-    if (closedOffset - clock.position.getOffsetMicros(now) > PositionClock.MAX_BUDGET_MICROS) {
-      reachedOffset = Math.max(reachedOffset, closedOffset);
-    }
+
     long minServiceOffset = clock.service.getOffsetMicros();
     long maxServiceOffset = minServiceOffset;
     for (PeerLink link : peers.getLinks()) {
       if (link.getReport().isVoting() && hasRecentSample(link)) {
-        reachedOffset = Math.max(reachedOffset, link.getSteeredOffsetMicros());
+        reachedOffset = Math.max(reachedOffset, link.getUncappedOffsetMicros());
+        clock.floor.addVoter(
+            link.getClockSample().uncappedMicros(), link.getUncappedOffsetMicros());
         minServiceOffset = Math.min(minServiceOffset, link.getServiceOffsetMicros());
         maxServiceOffset = Math.max(maxServiceOffset, link.getServiceOffsetMicros());
       }
     }
     steerServiceClock(now, minServiceOffset, maxServiceOffset);
     clock.position.steerClock(now, getTargetOffsetMicros(), reachedOffset);
-    for (PeerLink link : peers.getLinks()) {
-      if (link.getReport().isVoting()) {
-        ClockSample sample = link.getClockSample();
-        clock.position.followSlowedClock(now, sample.steeredMicros(), sample.serviceMicros());
-        // The peer may follow a shard from which this member gets no samples.
-        if (sample.steeredMicros() - sample.serviceMicros() > CONFIRMATION_TOLERANCE_MICROS) {
-          followWithinWallClocks(sample.steeredMicros());
-        }
-      }
-    }
+    clock.floor.addVoter(clock.getUncappedMicros(), clock.position.getOffsetMicros(now));
   }
 
-  /**
-   * Steps the position clock beyond the service time, to at most {@link #maxPlausibleOffset}. A
-   * bare majority with one wrong wall clock takes no step of the service time, but the other shards
-   * do. {@code positionMicros} is another node's clock as reported, without extrapolation.
-   */
-  private void followWithinWallClocks(long positionMicros) {
-    long now = clock.getNowMicros();
-    long offset = Math.min(positionMicros - now, maxPlausibleOffset);
-    if (offset > clock.service.getOffsetMicros() + CONFIRMATION_TOLERANCE_MICROS) {
-      clock.position.stepClock(now, offset);
+  private void applyFloor(long now) {
+    // Eviction has already reached what all streams have closed, or the predecessor has decided.
+    clock.floor.raiseFloor(
+        Math.max(Positions.getMicros(findClosedPosition()), predecessorMicros)
+            - MAX_HORIZON_LEAD_MICROS);
+    for (PeerLink link : peers.getLinks()) {
+      clock.floor.raiseFloor(link.getClockSample().floorMicros());
     }
+    clock.floor.updateBounds(now);
+    clock.position.stepClock(now, clock.floor.getFloorMicros() - now);
   }
 
   /** The target comes from the unsteered wall clocks alone, so an error is never fed back. */
@@ -236,9 +263,7 @@ final class ClockSynchronizer {
     long offset = clock.service.getOffsetMicros();
     long target = sortAndGetMedian(count);
     isServiceTimeConfirmed = isOffsetConfirmed(count, 0);
-    if (offsets[count - member.majority] <= offset + ServiceClock.MAX_SMALL_CORRECTION_MICROS) {
-      maxPlausibleOffset = offsets[member.majority - 1];
-    }
+
     long spreadMicros = offsets[member.majority - 1] - offsets[count - member.majority];
     if (Math.max(spreadMicros, Math.abs(target - offset))
         > ServiceClock.MAX_SMALL_CORRECTION_MICROS) {

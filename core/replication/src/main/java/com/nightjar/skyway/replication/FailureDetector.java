@@ -1,7 +1,6 @@
 package com.nightjar.skyway.replication;
 
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** Decides which streams need another leader. A wrong decision costs time, never safety. */
 final class FailureDetector {
@@ -11,12 +10,6 @@ final class FailureDetector {
   private static final long MIN_ELECTION_TIMEOUT_MICROS = 250_000;
   private static final int MAX_BACKOFF_SHIFT = 3;
 
-  /** Every verdict waits for the lowest position clock of a leader, which may lag by this much. */
-  static final long MAX_CLOCK_SKEW_MICROS = 1_000_000;
-
-  /** The members take a step of the service time within this time of each other. */
-  private static final long CLOCK_SKEW_TIMEOUT_MICROS = 2_000_000;
-
   private final MemberState member;
   private final MemberClock clock;
   private final PeerGroup peers;
@@ -25,9 +18,6 @@ final class FailureDetector {
   private final long[] observedBallots;
   private final long[] ballotSinceMicros;
   private final long[] lateSinceMicros;
-
-  /** The last time at which each peer's position clock was not too far behind this member's. */
-  private final long[] clockTimelyAtMicros;
 
   private int suspectMask;
   private int lateMask;
@@ -46,7 +36,6 @@ final class FailureDetector {
     this.observedBallots = new long[member.memberCount];
     this.ballotSinceMicros = new long[member.memberCount];
     this.lateSinceMicros = new long[member.memberCount];
-    this.clockTimelyAtMicros = new long[member.memberCount];
   }
 
   void refreshSuspicion() {
@@ -55,11 +44,7 @@ final class FailureDetector {
     int previousLateMask = lateMask;
     suspectMask = 0;
     lateMask = 0;
-    for (int peer = 0; peer < member.memberCount; peer++) {
-      if (!member.isVoting || getClockLeadMicros(peer) >= -MAX_CLOCK_SKEW_MICROS) {
-        clockTimelyAtMicros[peer] = now;
-      }
-    }
+
     for (StreamReplica stream : streams) {
       int index = stream.stream;
       if (observedBallots[index] != stream.getPromisedBallot() || !member.isVoting) {
@@ -113,23 +98,6 @@ final class FailureDetector {
     return count >= member.majority;
   }
 
-  /**
-   * Returns whether this member's position clock is too far behind both the stream's watermark and
-   * a live peer's clock. The stream's leader may be unreachable, and slow disks extend its seals.
-   * It is false if a live majority has no such lead, because no majority then suspects this member.
-   */
-  boolean isClockBehindStream(StreamReplica stream) {
-    return Positions.getMicros(stream.getWatermark()) - clock.getSteeredMicros()
-            > MAX_CLOCK_SKEW_MICROS
-        && IntStream.range(0, member.memberCount)
-            .anyMatch(peer -> getClockLeadMicros(peer) > MAX_CLOCK_SKEW_MICROS)
-        && IntStream.range(0, member.memberCount)
-                .filter(peer ->
-                    health.isLive(peer) && getClockLeadMicros(peer) <= MAX_CLOCK_SKEW_MICROS)
-                .count()
-            < member.majority;
-  }
-
   /** Returns whether the owner leads the stream, and has been silent long enough for a fence. */
   boolean isOwnerSilent(StreamReplica stream) {
     int silentMask = health.getSilentMask();
@@ -179,9 +147,7 @@ final class FailureDetector {
       return true;
     }
     long now = clock.getNowMicros();
-    if (now - clockTimelyAtMicros[leader] > CLOCK_SKEW_TIMEOUT_MICROS) {
-      return true;
-    }
+
     // Slow disks delay every leader's horizons, so an election would not help.
     long syncAllowanceMicros = health.isLive(leader) ? 2 * health.getExcessSyncMicros() : 0;
     if (getWatermarkLagMicros(stream) <= health.getAllowedLagMicros(leader) + syncAllowanceMicros) {

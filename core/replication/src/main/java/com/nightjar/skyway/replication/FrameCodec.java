@@ -88,6 +88,8 @@ final class FrameCodec {
     output
         .putLong(clocks.wallMicros())
         .putLong(clocks.steeredMicros())
+        .putLong(clocks.uncappedMicros())
+        .putLong(clocks.floorMicros())
         .putLong(clocks.serviceMicros());
     output.putLong(clocks.echoedMicros()).putLong(clocks.echoDelayMicros());
   }
@@ -107,6 +109,8 @@ final class FrameCodec {
     long[] incarnations = fields.readIncarnations(input);
     ClockSample clocks =
         new ClockSample(
+            readClock(input),
+            readClock(input),
             readClock(input),
             readClock(input),
             readClock(input),

@@ -44,7 +44,7 @@ final class GroupReplicator implements Replicator {
       ReplicationEnvironment environment,
       ReplicationListener<?> listener) {
     member = new MemberState(config);
-    clock = new MemberClock(environment);
+    clock = new MemberClock(environment, member);
     events = new ListenerQueue(listener, member);
     for (int index = 0; index < member.memberCount; index++) {
       StreamReplica stream = new StreamReplica(index, events);
@@ -214,8 +214,7 @@ final class GroupReplicator implements Replicator {
     requestEntries();
     policy.startElections(leaders);
     for (StreamLeader leader : leaders) {
-      leader.advanceStream(
-          votes, health.hasMajority() && !writer.isBacklogFull(), health.getExcessSyncMicros());
+      leader.advanceStream(votes, health.hasMajority() && !writer.isBacklogFull());
     }
     writer.writeChanges();
     sender.sendDueFrames();
@@ -268,9 +267,14 @@ final class GroupReplicator implements Replicator {
   }
 
   @Override
-  public void followShards(long differenceMicros, long positionMicros, long serviceMicros) {
+  public void followShards(long differenceMicros, long positionMicros, long floorMicros) {
     clock.updateNow();
-    synchronizer.followShards(differenceMicros, positionMicros, serviceMicros);
+    synchronizer.followShards(differenceMicros, positionMicros, floorMicros);
+  }
+
+  @Override
+  public long getFloorMicros() {
+    return clock.floor.getFloorMicros();
   }
 
   @Override
@@ -282,7 +286,7 @@ final class GroupReplicator implements Replicator {
       // By then, an earlier process on another machine detects its pause.
       case OperatorStatement.CurrentDisk _ -> recovery.attestMember(Resumption.MAX_PAUSE_MICROS);
       case OperatorStatement.NewGroup _ -> recovery.attestMember(0);
-      case OperatorStatement.CurrentTime _ -> synchronizer.removeLag();
+      case OperatorStatement.CurrentTime(long unixMicros) -> synchronizer.confirmTime(unixMicros);
     }
     return true;
   }
@@ -415,6 +419,7 @@ final class GroupReplicator implements Replicator {
         clock.getServiceMicros(),
         synchronizer.getLagMicros(),
         member.watermarkLeadMicros,
+        health.getSyncAllowanceMicros(),
         member.pollIntervals);
   }
 

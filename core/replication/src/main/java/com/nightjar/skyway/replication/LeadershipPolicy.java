@@ -61,8 +61,7 @@ final class LeadershipPolicy {
     }
     // Interrupting a surrogate's election would restart the wait for a watermark.
     boolean isSettled = stream.getCommittedBallot() == stream.getPromisedBallot();
-    return ((isSettled && isFailbackEnabled && !detector.isClockBehindStream(stream))
-            || detector.isSuspected(stream))
+    return ((isSettled && isFailbackEnabled) || detector.isSuspected(stream))
         && now - unfitAtMicros >= Timing.HAND_BACK_DELAY_MICROS;
   }
 

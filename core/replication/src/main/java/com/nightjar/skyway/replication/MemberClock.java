@@ -4,18 +4,20 @@ package com.nightjar.skyway.replication;
 final class MemberClock {
   final ServiceClock service;
   final PositionClock position;
+  final QuorumFloor floor;
 
   private final ReplicationEnvironment environment;
   private final long originMicros;
   private long nowMicros;
 
-  MemberClock(ReplicationEnvironment environment) {
+  MemberClock(ReplicationEnvironment environment, MemberState member) {
     this.environment = environment;
     this.originMicros = environment.getMonotonicMicros() - 1;
     this.nowMicros = 1;
     long offsetMicros = environment.getWallClockMicros() - nowMicros;
     this.service = new ServiceClock(offsetMicros);
     this.position = new PositionClock();
+    this.floor = new QuorumFloor(member.memberCount, member.majority);
     position.startClock(nowMicros, offsetMicros);
   }
 
@@ -33,8 +35,12 @@ final class MemberClock {
     return environment.getWallClockMicros();
   }
 
-  /** Returns the position clock. */
+  /** Returns the position clock, up to its cap. It can decrease when the cap does. */
   long getSteeredMicros() {
+    return nowMicros + floor.limitOffset(position.getOffsetMicros(nowMicros));
+  }
+
+  long getUncappedMicros() {
     return nowMicros + position.getOffsetMicros(nowMicros);
   }
 

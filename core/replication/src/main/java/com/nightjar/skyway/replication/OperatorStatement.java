@@ -25,20 +25,23 @@ public sealed interface OperatorStatement {
     }
   }
 
-  /** The current time, which lets the position clock step to a service time that is near it. */
+  /**
+   * The current time. It lets a voter's position clock step to a service time that is near it, and
+   * selects the service time of a recovering member whose peers' clocks disagree.
+   */
   record CurrentTime(long unixMicros) implements OperatorStatement {
     private static final long TOLERANCE_SECONDS = PositionClock.MAX_BUDGET_MICROS / 1_000_000;
 
     @Override
     public String findContradiction(ReplicationStatus status) {
       long errorSeconds = Math.abs(status.serviceMicros() - unixMicros) / 1_000_000;
-      if (errorSeconds > TOLERANCE_SECONDS) {
+      if (status.isVoting() && errorSeconds > TOLERANCE_SECONDS) {
         return "its group's clocks differ from the stated time by "
             + errorSeconds
             + " s, expected at most "
             + TOLERANCE_SECONDS;
       }
-      return status.isVoting() ? "" : "it is recovering";
+      return "";
     }
   }
 

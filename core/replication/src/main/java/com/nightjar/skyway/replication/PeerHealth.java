@@ -10,6 +10,9 @@ final class PeerHealth {
   /** A sync latency up to this fits in the leads of horizons and seals. */
   private static final long ACCEPTED_SYNC_MICROS = 200_000;
 
+  /** Covers syncs of 10 s. A disk that stalls for longer ends its node. */
+  private static final long MAX_SYNC_ALLOWANCE_MICROS = 20_000_000;
+
   private final MemberState member;
   private final MemberClock clock;
   private final PeerGroup peers;
@@ -120,6 +123,11 @@ final class PeerHealth {
   /** Returns by how much the sync latency of the fastest reachable majority is above the usual. */
   long getExcessSyncMicros() {
     return excessSyncMicros;
+  }
+
+  /** See {@link ReplicationStatus#syncAllowanceMicros}. */
+  long getSyncAllowanceMicros() {
+    return Math.min(2 * excessSyncMicros, MAX_SYNC_ALLOWANCE_MICROS);
   }
 
   /** Returns how old a frame or watermark from {@code peer} may be before it counts as missing. */

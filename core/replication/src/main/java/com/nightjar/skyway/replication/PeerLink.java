@@ -20,7 +20,7 @@ final class PeerLink {
 
   private PeerReport report;
   private long[] incarnations;
-  private ClockSample clocks = new ClockSample(0, 0, 0, 0, 0, 0);
+  private ClockSample clocks = new ClockSample(0, 0, 0, 0, 0, 0, 0, 0);
   private long echoedMicros;
   private long sequence = -1;
   private long receivedAtMicros = Timing.DISTANT_PAST_MICROS;
@@ -118,6 +118,8 @@ final class PeerLink {
         now,
         wallMicros,
         clock.getSteeredMicros(),
+        clock.getUncappedMicros(),
+        clock.floor.getFloorMicros(),
         clock.getServiceMicros(),
         clocks.monotonicMicros(),
         sequence < 0 ? 0 : now - receivedAtMicros);
@@ -158,6 +160,11 @@ final class PeerLink {
   /** Returns the peer's steered clock minus the local monotonic clock. */
   long getSteeredOffsetMicros() {
     return clocks.steeredMicros() - clocks.monotonicMicros() + delay.getOffsetMicros();
+  }
+
+  /** Returns the peer's uncapped position clock minus the local monotonic clock. */
+  long getUncappedOffsetMicros() {
+    return clocks.uncappedMicros() - clocks.monotonicMicros() + delay.getOffsetMicros();
   }
 
   /** Returns the peer's position clock minus this member's. It needs a recent sample. */

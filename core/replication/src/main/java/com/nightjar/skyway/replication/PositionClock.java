@@ -45,22 +45,11 @@ final class PositionClock {
   }
 
   /**
-   * Steps to another node's position clock if both lead their service times by over 1 s. Both then
-   * run at half speed, so their difference would otherwise last until the service time reaches
-   * them.
-   *
-   * <p>{@code positionMicros} and {@code serviceMicros} are that node's clocks as it reported them,
-   * without extrapolation, so the step never raises the highest clock of the cluster. A step above
-   * this clock's own lead is not taken, so a node that returns late cannot renew a long lead.
+   * Returns whether this clock may step to {@code newOffsetMicros}, which no majority of its group
+   * has reached. A step that does not cover the whole gap would end no wait, so there is none.
    */
-  void followSlowedClock(long nowMicros, long positionMicros, long serviceMicros) {
-    long leadMicros = getOffsetMicros(nowMicros) - targetOffsetMicros;
-    long stepMicros = positionMicros - nowMicros - getOffsetMicros(nowMicros);
-    if (Math.min(leadMicros, positionMicros - serviceMicros) > SECOND_MICROS
-        && stepMicros > 0
-        && stepMicros <= leadMicros) {
-      offsetMicros += stepMicros;
-    }
+  boolean canStepTo(long newOffsetMicros, long serviceOffsetMicros) {
+    return newOffsetMicros <= Math.max(maxOffsetMicros, serviceOffsetMicros + MAX_BUDGET_MICROS);
   }
 
   /** Steps forward to {@code newOffsetMicros}, and keeps the target of the last steering. */

@@ -7,7 +7,7 @@ import java.util.StringJoiner;
 final class RecoveryMessage {
   static final String CATCHING_UP = "catching up with their logs";
   static final String DIFFERENT_CLOCKS =
-      "too few of their clocks agree: correct the clocks, or start the missing nodes";
+      "too few of their clocks agree: correct the clocks, start the missing nodes, or run 'skyway cluster confirm-time'";
 
   private final List<String> memberNames;
 

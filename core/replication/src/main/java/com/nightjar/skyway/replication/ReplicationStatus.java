@@ -9,6 +9,8 @@ import java.util.List;
  * @param clockLagMicros the whole seconds by which the position clock stays behind the service time
  * @param watermarkLeadMicros how far ahead the member closes its stream, as its frames are often
  *     late
+ * @param syncAllowanceMicros how much later commits and watermarks may be, because every majority
+ *     has a slow disk. An entry waits for up to two syncs
  * @param recoveryDetail what recovery waits for, or empty once the member votes
  */
 public record ReplicationStatus(
@@ -21,6 +23,7 @@ public record ReplicationStatus(
     long serviceMicros,
     long clockLagMicros,
     long watermarkLeadMicros,
+    long syncAllowanceMicros,
     PollIntervals pollIntervals) {
 
   /** Creates a report that has no details of recovery or clocks. */
@@ -63,6 +66,7 @@ public record ReplicationStatus(
         serviceMicros,
         clockLagMicros,
         watermarkLeadMicros,
+        0,
         PollIntervals.UNKNOWN);
   }
 

@@ -108,9 +108,12 @@ public interface Replicator {
    *
    * @param differenceMicros the median of all shards' service times, less this member's
    * @param positionMicros a time that another shard's position clock has reached
-   * @param serviceMicros that shard's service time at the same instant
+   * @param floorMicros that shard's {@link #getFloorMicros}
    */
-  void followShards(long differenceMicros, long positionMicros, long serviceMicros);
+  void followShards(long differenceMicros, long positionMicros, long floorMicros);
+
+  /** Returns a time that the position clocks of a majority of some shard have reached. */
+  long getFloorMicros();
 
   /** Takes an operator's statement, and returns false if this member's state contradicts it. */
   boolean submitStatement(OperatorStatement statement);

@@ -6,10 +6,6 @@ package com.nightjar.skyway.replication;
  * again as soon as the member promises a higher ballot or starts another incarnation.
  */
 final class StreamLeader {
-  private static final long ACCEPTED_EXCESS_SYNC_MICROS = 500_000;
-
-  /** Keeps every position less than 5 s ahead of the clock, which is the limit of a session. */
-  private static final long MAX_EXTENSION_MICROS = 3_400_000;
 
   final StreamReplica stream;
 
@@ -48,7 +44,7 @@ final class StreamLeader {
   }
 
   /** Finishes an election, renews the horizon and advances the watermark. */
-  void advanceStream(VoteCounter votes, boolean canRenewHorizon, long excessSyncMicros) {
+  void advanceStream(VoteCounter votes, boolean canRenewHorizon) {
     if (!isCandidateOrLeader()) {
       return;
     }
@@ -59,14 +55,14 @@ final class StreamLeader {
         stream.truncateAfter(votes.findInheritedIndex(stream, ballot));
         closedPosition = stream.findMaxPosition();
         horizonPosition = closedPosition;
-        appendHorizon(excessSyncMicros);
+        appendHorizon();
       }
       return;
     }
     long intervalMicros =
         isSealing() ? Timing.SEAL_INTERVAL_MICROS : Timing.HORIZON_INTERVAL_MICROS;
     if (canRenewHorizon && clock.getNowMicros() - horizonAtMicros >= intervalMicros) {
-      appendHorizon(excessSyncMicros);
+      appendHorizon();
     }
     advanceWatermark();
   }
@@ -96,20 +92,15 @@ final class StreamLeader {
     return stream.stream != member.memberIndex || member.isLeaving;
   }
 
-  private void appendHorizon(long excessSyncMicros) {
-    // A horizon or seal that has passed when it commits leaves every watermark behind the clock.
-    long extensionMicros =
-        Math.clamp(excessSyncMicros - ACCEPTED_EXCESS_SYNC_MICROS, 0, MAX_EXTENSION_MICROS);
+  private void appendHorizon() {
     horizonAtMicros = clock.getNowMicros();
     if (isSealing()) {
-      stream.appendEntry(
-          LogEntry.createSeal(ballot, getClockPosition(Timing.SEAL_LEAD_MICROS + extensionMicros)));
+      stream.appendEntry(LogEntry.createSeal(ballot, getClockPosition(Timing.SEAL_LEAD_MICROS)));
       return;
     }
     horizonPosition =
         Math.max(
-            horizonPosition + 1,
-            getClockPosition(Timing.HORIZON_LEAD_MICROS + extensionMicros + getLeadMicros()));
+            horizonPosition + 1, getClockPosition(Timing.HORIZON_LEAD_MICROS + getLeadMicros()));
     long watermark = getClockPosition(0);
     closedPosition = Math.max(closedPosition, watermark);
     stream.appendEntry(LogEntry.createHorizon(ballot, horizonPosition, watermark));

@@ -93,6 +93,27 @@ class ClockTest {
     group.verifyConvergence();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {YEAR_MICROS, -10 * MINUTE_MICROS, MINUTE_MICROS})
+  void attestedMajorityUsesClockNearestToStatedTime(long errorMicros) {
+    group.members.forEach(SimulatedMember::crashProcess);
+    group.getMember(0).clockErrorMicros = errorMicros;
+    majority.forEach(SimulatedMember::startProcess);
+    group.runFor(SECOND_MICROS);
+    RecoverySteps.attestMembers(majority, OperatorStatement.CurrentDisk::new);
+    submitCurrentTime(group.getWallMicros() + YEAR_MICROS / 2);
+    RecoverySteps.requireWaiting(group, majority, "confirm-time");
+
+    submitCurrentTime(group.getWallMicros() - 20 * SECOND_MICROS);
+
+    group.verifyConvergence();
+    group.runFor(15 * SECOND_MICROS);
+    for (SimulatedMember member : majority) {
+      assertThat(member.replicator.getClockMicros())
+          .isCloseTo(group.getWallMicros(), within(TOLERANCE_MICROS));
+    }
+  }
+
   @Test
   void attestedMajorityIgnoresClockThatIsBehindItsLog() {
     group.members.forEach(SimulatedMember::crashProcess);

@@ -155,7 +155,14 @@ final class ScriptedMember implements ReplicationEnvironment, ReplicationListene
         false,
         incarnations.clone(),
         new ClockSample(
-            nowMicros, getTrueMicros(), getTrueMicros(), getTrueMicros(), echoedMicros, 0),
+            nowMicros,
+            getTrueMicros(),
+            getTrueMicros(),
+            getTrueMicros(),
+            0,
+            getTrueMicros(),
+            echoedMicros,
+            0),
         new PeerReport(
             isVoting,
             false,

@@ -25,18 +25,27 @@ class SlowDiskTest {
     group.verifyConvergence();
   }
 
-  /** A partition whose watermarks lag by 1.5 s refuses plans. */
+  /** A partition refuses plans once its watermarks lag by 1.5 s beyond the allowance. */
   @ParameterizedTest
-  @CsvSource({"1, 2000", "2, 1500", "3, 1500", "3, 2000", "3, 2400", "12, 2000"})
-  void keepsWatermarksCurrentWithOneSlowLogInBareMajority(int memberCount, long syncMillis) {
+  @CsvSource({"1, 2000", "2, 1500", "3, 1500", "3, 2000", "3, 2400", "3, 8000", "12, 2000"})
+  void allowsForLagOfWatermarksWithOneSlowLogInBareMajority(int memberCount, long syncMillis) {
     SimulatedGroup group = SimulatedGroup.startGroup(memberCount);
     int majority = memberCount / 2 + 1;
     group.members.stream().skip(majority).forEach(SimulatedMember::crashProcess);
     group.getMember(0).syncMicros = 1000 * syncMillis;
     group.runFor(12_000 * syncMillis);
 
-    assertThat(group.measureMaxLagMicros(group.members.subList(0, majority), 10 * SECOND_MICROS))
-        .isLessThan(SECOND_MICROS);
+    for (int step = 0; step < 200; step++) {
+      group.runFor(SECOND_MICROS / 10);
+      for (SimulatedMember member : group.members.subList(0, majority)) {
+        ReplicationStatus status = member.replicator.getStatus();
+        assertThat(status.streams())
+            .allSatisfy(stream ->
+                assertThat(stream.watermarkLagMicros() - status.syncAllowanceMicros())
+                    .isLessThan(SECOND_MICROS));
+      }
+    }
+    group.getMember(0).syncMicros = 1000;
     group.verifyConvergence();
   }
 

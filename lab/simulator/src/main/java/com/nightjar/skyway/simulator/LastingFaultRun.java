@@ -25,7 +25,7 @@ final class LastingFaultRun {
     ProbePlans probes = new ProbePlans(cluster, simulator.getHistory());
     MajorityClockErrors clocks = new MajorityClockErrors(cluster, probes);
     ProgressChecker progress =
-        new ProgressChecker(simulator, probes, clocks, faults.getLeavingProcessByNode());
+        new ProgressChecker(simulator, probes, faults.getLeavingProcessByNode());
     clients.sendOperations();
     if (random.nextInt(4) == 0) {
       layouts.startChanges();
@@ -45,7 +45,6 @@ final class LastingFaultRun {
     if (cluster.hasMajorityClockError()) {
       clocks.correctClocks();
       clocks.checkValidation();
-      clocks.skipPositionSkew(cluster.listAllNodes());
     }
     layouts.finishChanges();
     clients.stopClients();

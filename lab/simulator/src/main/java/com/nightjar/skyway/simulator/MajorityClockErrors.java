@@ -3,11 +3,8 @@ package com.nightjar.skyway.simulator;
 import com.nightjar.skyway.checker.Violation;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.ErrorCode;
-import com.nightjar.skyway.model.Positions;
-import com.nightjar.skyway.replica.status.PartitionProgress;
 import com.nightjar.skyway.replica.status.StatusRegistry;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.SplittableRandom;
 
@@ -89,66 +86,6 @@ final class MajorityClockErrors {
     cluster.clearMajorityClockError();
   }
 
-  /**
-   * Corrects the clocks of {@code nodes} if the known issue positions-lead-after-clock-error
-   * applies, skips its wait, and returns whether it did.
-   */
-  boolean resolveShardSkew(List<SimulatedNode> nodes) {
-    if (!cluster.hasMajorityClockError() || getPositionSkewMicros(nodes) <= MAX_SKEW_MICROS) {
-      return false;
-    }
-    nodes.forEach(node -> node.getMachine().correctClock());
-    waitForServiceTime(nodes);
-    skipPositionSkew(nodes);
-    return true;
-  }
-
-  /**
-   * Returns the range of the groups' service times, as far as the median wall clock errors of the
-   * groups explain it. A minority of wrong clocks thus counts for nothing.
-   */
-  long getShardSkewMicros(List<SimulatedNode> nodes) {
-    LongSummaryStatistics serviceTimes = new LongSummaryStatistics();
-    LongSummaryStatistics medianErrors = new LongSummaryStatistics();
-    for (List<SimulatedNode> group : cluster.listGroups()) {
-      listVoterRegistries(group.stream().filter(nodes::contains).toList()).stream()
-          .mapToLong(registry -> registry.getReport().replication().serviceMicros())
-          .max()
-          .ifPresent(serviceTimes);
-      long[] errorsMicros =
-          group.stream()
-              .mapToLong(node -> node.getMachine().getClockErrorMicros())
-              .sorted()
-              .toArray();
-      medianErrors.accept(errorsMicros[(group.size() - 1) / 2]);
-      medianErrors.accept(errorsMicros[group.size() / 2]);
-    }
-    return Math.min(getRange(serviceTimes), getRange(medianErrors));
-  }
-
-  /**
-   * Returns whether, after a majority's clock error, any voter's position clock or applied position
-   * is over 5 s ahead of the lowest position clock of {@code nodes}. It exempts no failure.
-   */
-  boolean hasPositionLead(List<SimulatedNode> nodes) {
-    long minClockMicros = getPositionClocks(nodes).getMin();
-    return cluster.hasMajorityClockError()
-        && listVoterRegistries(cluster.listAllNodes()).stream()
-            .mapToLong(registry ->
-                Math.max(
-                    registry.getClockMicros(),
-                    Positions.getMicros(registry.getMaximum(PartitionProgress::appliedPosition))))
-            .anyMatch(micros -> micros - minClockMicros > MAX_SKEW_MICROS);
-  }
-
-  /** Skips the time in which the leading position clocks, at half speed, meet the others. */
-  void skipPositionSkew(List<SimulatedNode> nodes) {
-    long skewMicros = getPositionSkewMicros(nodes);
-    if (skewMicros > MAX_SKEW_MICROS) {
-      cluster.skipTime(2 * skewMicros);
-    }
-  }
-
   /** Files flights that a remaining error would make invalid, and requires 400 for an ended one. */
   void checkValidation() {
     for (int metro = 0; metro < SmallAirspace.METRO_COUNT; metro++) {
@@ -169,21 +106,6 @@ final class MajorityClockErrors {
                 .map(registry -> registry.getReport().replication().serviceMicros())
                 .allMatch(micros -> Math.abs(micros - cluster.getUnixMicros()) < MAX_SKEW_MICROS),
         MAX_SETTLING_MICROS);
-  }
-
-  /** Returns the range of the voters' position clocks. */
-  private static long getPositionSkewMicros(List<SimulatedNode> nodes) {
-    return getRange(getPositionClocks(nodes));
-  }
-
-  private static LongSummaryStatistics getPositionClocks(List<SimulatedNode> nodes) {
-    return listVoterRegistries(nodes).stream()
-        .mapToLong(StatusRegistry::getClockMicros)
-        .summaryStatistics();
-  }
-
-  private static long getRange(LongSummaryStatistics clocks) {
-    return clocks.getCount() == 0 ? 0 : clocks.getMax() - clocks.getMin();
   }
 
   private static List<StatusRegistry> listVoterRegistries(List<SimulatedNode> nodes) {

@@ -12,10 +12,7 @@ import java.util.List;
 
 /** Files flights that are each new, so that no stored verdict answers them. */
 final class ProbePlans {
-  static final int WAIT_MILLIS = 2000;
-
-  /** Position clocks that differ by up to 5 s, at half speed, delay a verdict by twice as much. */
-  private static final int SKEWED_WAIT_MILLIS = WAIT_MILLIS + 10_000;
+  private static final int WAIT_MILLIS = 2000;
 
   private final SimulatedCluster cluster;
   private final History history;
@@ -29,12 +26,7 @@ final class ProbePlans {
   /** Files a flight of 1 s that ends {@code endOffsetSeconds} after the true time. */
   History.Exchange<Submission, Acknowledgement> submitFlight(
       SimulatedNode node, CellSet cells, long endOffsetSeconds) {
-    return submitFlight(node, cells, endOffsetSeconds, 0);
-  }
 
-  /** A crossing plan also waits for the slowest shard's clock, {@code shardSkewMicros} behind. */
-  History.Exchange<Submission, Acknowledgement> submitFlight(
-      SimulatedNode node, CellSet cells, long endOffsetSeconds, long shardSkewMicros) {
     long endSeconds = cluster.getUnixMicros() / 1_000_000 + endOffsetSeconds;
     Reservation reservation =
         new Reservation(cells, 1, Window.ofSeconds(endSeconds - 1, endSeconds));
@@ -48,11 +40,6 @@ final class ProbePlans {
             List.of(reservation),
             List.of(),
             List.of());
-    return history.submitPlan(
-        node,
-        plan,
-        Positions.ORIGIN,
-        cluster.hasMajorityClockError() ? SKEWED_WAIT_MILLIS : WAIT_MILLIS + shardSkewMicros / 1000,
-        _ -> {});
+    return history.submitPlan(node, plan, Positions.ORIGIN, WAIT_MILLIS, _ -> {});
   }
 }

@@ -25,7 +25,7 @@ final class ProgressChecker {
   private final SimulatedCluster cluster;
   private final SplittableRandom random;
   private final ProbePlans probes;
-  private final MajorityClockErrors clocks;
+
   private final Map<SimulatedNode, SimulatedProcess> leavingProcessByNode;
   private final RecoveryExemptions exemptions;
   private final Set<SimulatedMachine> repairedMachines = new LinkedHashSet<>();
@@ -35,11 +35,10 @@ final class ProgressChecker {
   ProgressChecker(
       Simulator simulator,
       ProbePlans probes,
-      MajorityClockErrors clocks,
       Map<SimulatedNode, SimulatedProcess> leavingProcessByNode) {
     this.simulator = simulator;
     this.probes = probes;
-    this.clocks = clocks;
+
     this.leavingProcessByNode = leavingProcessByNode;
     cluster = simulator.getCluster();
     random = cluster.getRandom();
@@ -52,13 +51,7 @@ final class ProgressChecker {
     failOtherMachines();
     repairMajorities();
     waitForRecovery();
-    try {
-      requireVerdicts();
-    } catch (PromiseViolation violation) {
-      throw clocks.hasPositionLead(listRepairedNodes())
-          ? violation.addHint("possibly the known issue positions-lead-after-clock-error")
-          : violation;
-    }
+    requireVerdicts();
     cluster.getNetwork().setFilter((_, _, _) -> false);
     cluster.getNetwork().setConnectedMachines(Set.of());
     cluster.listAllNodes().forEach(SimulatedNode::startNode);
@@ -187,8 +180,9 @@ final class ProgressChecker {
       counters.merge("attested_groups", 1L, Long::sum);
       missingNodes.forEach(SimulatedNode::crashNode);
       if (voterCount == 0) {
-        // The known issue minority-clock-sets-time.
-        nodes.forEach(node -> node.getMachine().correctClock());
+        // An attested majority waits if one of its clocks is wrong.
+        nodes.forEach(node ->
+            node.submitStatement(new OperatorStatement.CurrentTime(cluster.getUnixMicros())));
       }
       for (SimulatedNode node : intactNodes) {
         node.submitStatement(
@@ -210,26 +204,8 @@ final class ProgressChecker {
     simulator.requireOnNodes(
         selectRepairedNodes(cluster.getNodes()),
         "a verdict with the machines " + listRepairedIndexes(),
-        node -> {
-          if (clocks.resolveShardSkew(listRepairedNodes())) {
-            counters.put("runs_with_skewed_shards", 1L);
-          }
-          return probes.submitFlight(node, cells, 86_400, selectExtraWaitMicros());
-        },
+        node -> probes.submitFlight(node, cells, 86_400),
         answer -> answer.verdict() != null);
-  }
-
-  /**
-   * Returns the skew between the shards if it alone exceeds a probe's wait, and otherwise 0. A
-   * crossing plan waits for the slowest shard's clock, so no such probe could get its verdict.
-   */
-  private long selectExtraWaitMicros() {
-    long skewMicros = clocks.getShardSkewMicros(listRepairedNodes());
-    if (cluster.hasMajorityClockError() || skewMicros < 1000L * ProbePlans.WAIT_MILLIS) {
-      return 0;
-    }
-    counters.put("runs_with_extended_probe_wait", 1L);
-    return skewMicros;
   }
 
   private List<SimulatedNode> listRepairedNodes() {

@@ -17,6 +17,7 @@ final class SimulatedNode {
   private @Nullable SimulatedProcess process;
   private RestartRecord restartRecord = RestartRecord.NONE;
   private int threadCount;
+  private long slowSyncMicros;
 
   private boolean hasDamagedDisk;
   private boolean hasLostData;
@@ -79,6 +80,15 @@ final class SimulatedNode {
 
   boolean hasLargeClockError() {
     return machine.hasLargeClockError();
+  }
+
+  long getSlowSyncMicros() {
+    return slowSyncMicros;
+  }
+
+  /** Makes each sync of the log take {@code micros}, or the usual time if that is 0. */
+  void setSlowSync(long micros) {
+    slowSyncMicros = micros;
   }
 
   /** Sets the most deciding threads of the next start. */

@@ -246,10 +246,15 @@ final class SimulatedProcess implements SequencerEnvironment {
     long sequence = disk.getLastSequence();
     if (sequencer.pollSyncRequest() != SyncRequest.NONE && sequence > requestedSequence) {
       requestedSequence = sequence;
+      long delayMicros = random.nextLong(200, 3_000);
+      if (node.getSlowSyncMicros() > 0) {
+        // A record that misses one sync waits for its end, and then for the next.
+        long nowMicros = cluster.getLoop().getNowMicros();
+        delayMicros = 2 * node.getSlowSyncMicros() - nowMicros % node.getSlowSyncMicros();
+      }
       cluster
           .getLoop()
-          .scheduleTask(
-              random.nextLong(200, 3_000), () -> diskThread.postTask(() -> syncLog(sequence)));
+          .scheduleTask(delayMicros, () -> diskThread.postTask(() -> syncLog(sequence)));
     }
   }
 

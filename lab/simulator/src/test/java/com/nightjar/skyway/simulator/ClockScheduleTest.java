@@ -141,7 +141,7 @@ final class ClockScheduleTest {
     assertThat(plan.evidence().decisionDelayMillis()).isBetween(2L, 500L);
   }
 
-  /** The 503 shows the known issue positions-lead-after-clock-error: the flight is valid. */
+  /** The flight is valid, but no position before its deadline remains. */
   @Test
   void doesNotCallFlightEndedWhileOnlyPositionsHavePassedIt() {
     movePositionsAhead(script.cluster.getNodes());
@@ -151,18 +151,11 @@ final class ClockScheduleTest {
         .isEqualTo(ErrorCode.INVALID_REQUEST);
   }
 
-  /** Expects the known issue positions-lead-after-clock-error. */
   @Test
-  void crossingPlanWaitsAfterClocksOfOneShardWereAhead() {
+  void decidesCrossingPlanAfterClocksOfOneShardWereAhead() {
     movePositionsAhead(script.cluster.listGroup(node));
 
-    var submission = script.sendPlan(node, script.createFlight(1, script.getCell(0), cell));
-    script.loop.runUntil(submission::isAnswered, 15 * SECOND_MICROS);
-    assertThat(submission.result == null ? null : submission.result.verdict()).isNull();
-
-    script.cluster.skipTime(480 * SECOND_MICROS);
-    script.loop.runFor(3 * SECOND_MICROS);
-    assertThat(fileFlightInBothShards(createWindowAfter(HOUR_MICROS))).isEqualTo(Status.ADMITTED);
+    script.cluster.getNodes().forEach(script::assertTimelyVerdict);
     script.checkPromises();
   }
 

@@ -3,11 +3,9 @@ package com.nightjar.skyway.simulator;
 import static com.nightjar.skyway.simulator.ScriptedCluster.SECOND_MICROS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.nightjar.skyway.model.ErrorCode;
-import com.nightjar.skyway.model.Status;
+import com.nightjar.skyway.replication.OperatorStatement;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -25,7 +23,7 @@ final class PositionLeadScheduleTest {
     isolateNode(script, script.getNode(0, 2), partitionSeconds);
     script.loop.runFor(5 * SECOND_MICROS);
 
-    script.cluster.getNodes().forEach(node -> assertTimelyVerdict(script, node));
+    script.cluster.getNodes().forEach(script::assertTimelyVerdict);
     script.checkPromises();
   }
 
@@ -36,34 +34,25 @@ final class PositionLeadScheduleTest {
     script.cluster.setClocksAhead(script.cluster.getNodes(), -400 * SECOND_MICROS);
     isolateNode(script, leadingNode, 17);
     script.loop.runFor(SECOND_MICROS);
-    long startMicros = getClockMicros(leadingNode);
+    long startMicros = getClockMicros(script.getNode(0, 0));
     script.cluster.getNetwork().setQuality(0.1, 0.3);
     script.loop.runFor(20 * SECOND_MICROS);
 
     for (SimulatedNode node : script.cluster.getNodes()) {
-      assertThat(getClockMicros(node) - startMicros).isBetween(9_800_000L, 10_020_000L);
+      long capMicros = node.equals(leadingNode) ? 300_000 : 0;
+      assertThat(getClockMicros(node) - startMicros).isBetween(9_800_000L, 10_020_000L + capMicros);
     }
   }
 
-  /**
-   * Expects the known issue positions-lead-after-clock-error: the partition outlasts the step of
-   * the clocks, so the group does not follow the node.
-   */
   @Test
-  void refusesPlansAfterPartitionThatOutlastsStep() {
+  void decidesPlansAfterPartitionThatOutlastsStep() {
     ScriptedCluster script = new ScriptedCluster(3, 1);
     SimulatedNode leadingNode = script.getNode(0, 2);
     script.cluster.setClocksAhead(script.cluster.getNodes(), -30 * SECOND_MICROS);
     isolateNode(script, leadingNode, 60);
-    script.loop.runFor(20 * SECOND_MICROS);
+    script.loop.runFor(3 * SECOND_MICROS);
 
-    assertThat(
-            script.awaitError(
-                script.sendPlan(leadingNode, script.createFlight(1, script.getCell(0)))))
-        .isEqualTo(ErrorCode.UNAVAILABLE);
-    assertTimelyVerdict(script, script.getNode(0, 0));
-    script.loop.runFor(42 * SECOND_MICROS);
-    assertTimelyVerdict(script, leadingNode);
+    script.cluster.getNodes().forEach(script::assertTimelyVerdict);
     script.checkPromises();
   }
 
@@ -78,7 +67,7 @@ final class PositionLeadScheduleTest {
     script.loop.runFor(52 * SECOND_MICROS);
 
     assertThat(getClockMicros(nodes.getLast()) - script.cluster.getUnixMicros())
-        .isGreaterThan(19 * SECOND_MICROS);
+        .isLessThan(SECOND_MICROS);
     assertThat(getClockMicros(nodes.getFirst()) - script.cluster.getUnixMicros())
         .isLessThan(SECOND_MICROS);
   }
@@ -89,7 +78,7 @@ final class PositionLeadScheduleTest {
     ScriptedCluster script = new ScriptedCluster(3, 1);
     leaveOneFastNode(script, restartedIndex, correctIndex, fastIndex, 11);
 
-    assertTimelyVerdict(script, script.getNode(0, restartedIndex));
+    script.assertTimelyVerdict(script.getNode(0, restartedIndex));
     correctClocksAndCheckPromises(script);
   }
 
@@ -99,16 +88,14 @@ final class PositionLeadScheduleTest {
       int restartedIndex, int correctIndex, int fastIndex) {
     ScriptedCluster script = new ScriptedCluster(3, 1);
     leaveOneFastNode(script, restartedIndex, correctIndex, fastIndex, 15);
-    script.loop.runFor(CLOCK_ERROR_MICROS);
 
-    assertTimelyVerdict(script, script.getNode(0, restartedIndex));
-    assertTimelyVerdict(script, script.getNode(0, correctIndex));
+    script.assertTimelyVerdict(script.getNode(0, restartedIndex));
+    script.assertTimelyVerdict(script.getNode(0, correctIndex));
     correctClocksAndCheckPromises(script);
   }
 
-  /** Expects the known issue fast-minority-clock-delays-verdicts: both streams are sealed ahead. */
   @Test
-  void delaysVerdictUntilClocksReachSealsOfFastSurrogate() {
+  void decidesPlansAfterFastSurrogateHasSealedStreams() {
     ScriptedCluster script = new ScriptedCluster(3, 1);
     List<SimulatedNode> nodes = script.cluster.getNodes();
     script.cluster.setClocksAhead(nodes, CLOCK_ERROR_MICROS);
@@ -122,12 +109,91 @@ final class PositionLeadScheduleTest {
     script.cluster.skipTime(5 * SECOND_MICROS);
     script.loop.runFor(3 * SECOND_MICROS);
 
-    var submission = script.sendPlan(nodes.get(1), script.createFlight(1, script.getCell(0)));
-    script.loop.runUntil(submission::isAnswered, 15 * SECOND_MICROS);
-    assertThat(submission.result == null ? null : submission.result.verdict()).isNull();
-    script.loop.runFor(CLOCK_ERROR_MICROS);
-    assertTimelyVerdict(script, nodes.get(1));
+    script.assertTimelyVerdict(nodes.get(1));
     correctClocksAndCheckPromises(script);
+  }
+
+  /** The group follows the wrong clocks, and is then attested with the right ones. */
+  @ParameterizedTest
+  @CsvSource({"1, 162", "2, 173"})
+  void decidesPlansAfterAttestationWithCorrectedClocks(int shardCount, int errorSeconds) {
+    ScriptedCluster script = new ScriptedCluster(3, shardCount);
+    List<SimulatedNode> group = script.cluster.listGroup(script.getNode(0, 0));
+    script.cluster.setClocksAhead(group, errorSeconds * SECOND_MICROS);
+    script.loop.runFor(10_300_000);
+    script.cluster.setRebootPercent(100);
+    group.forEach(SimulatedNode::crashNode);
+    script.cluster.getMachines().forEach(SimulatedMachine::correctClock);
+    List<SimulatedNode> majority = group.subList(0, 2);
+    majority.forEach(SimulatedNode::startNode);
+    script.loop.runFor(SECOND_MICROS);
+    majority.forEach(node ->
+        node.submitStatement(
+            new OperatorStatement.CurrentDisk(node.getRecoveryStatus().incarnation())));
+    script.loop.runFor(14 * SECOND_MICROS);
+
+    majority.forEach(script::assertTimelyVerdict);
+    script.checkPromises();
+  }
+
+  @Test
+  void decidesPlansAfterOneShardRestartsWithSlowClocks() {
+    ScriptedCluster script = new ScriptedCluster(3, 2);
+    List<SimulatedNode> group = script.cluster.listGroup(script.getNode(0, 0));
+    group.forEach(SimulatedNode::crashNode);
+    script.cluster.setClocksAhead(group, -600 * SECOND_MICROS);
+    script.loop.runFor(20 * SECOND_MICROS);
+    group.forEach(SimulatedNode::startNode);
+    script.loop.runFor(5 * SECOND_MICROS);
+
+    script.cluster.getNodes().forEach(script::assertTimelyVerdict);
+    correctClocksAndCheckPromises(script);
+  }
+
+  /** One node keeps the lead of its shard, whose other nodes have returned to the true time. */
+  @Test
+  void decidesPlansAfterNodeReturnsFourMinutesAhead() {
+    ScriptedCluster script = new ScriptedCluster(3, 2);
+    SimulatedNode leadingNode = script.getNode(0, 2);
+    List<SimulatedNode> group = script.cluster.listGroup(leadingNode);
+    script.cluster.setClocksAhead(group, 240 * SECOND_MICROS);
+    script.loop.runFor(11 * SECOND_MICROS);
+    int index = leadingNode.getMachine().getIndex();
+    script
+        .cluster
+        .getNetwork()
+        .setFilter((sender, receiver, _) -> sender == index || receiver == index);
+    group.subList(0, 2).forEach(node -> node.getMachine().correctClock());
+    script.loop.runFor(12 * SECOND_MICROS);
+    script.cluster.skipTime(500 * SECOND_MICROS);
+    script.loop.runFor(5 * SECOND_MICROS);
+    assertThat(getClockMicros(leadingNode) - getClockMicros(group.getFirst()))
+        .isGreaterThan(239 * SECOND_MICROS);
+    script.cluster.getNetwork().setFilter((_, _, _) -> false);
+    script.loop.runFor(5 * SECOND_MICROS);
+
+    for (SimulatedNode node : script.cluster.getNodes()) {
+      script.assertTimelyVerdict(node);
+      assertThat(getClockMicros(node) - script.cluster.getUnixMicros()).isLessThan(SECOND_MICROS);
+    }
+    correctClocksAndCheckPromises(script);
+  }
+
+  @Test
+  void doesNotFollowShardThatIsBeyondBudget() {
+    ScriptedCluster script = new ScriptedCluster(3, 2);
+    List<SimulatedNode> group = script.cluster.listGroup(script.getNode(1, 0));
+    script.cluster.setClocksAhead(group, 86_400 * SECOND_MICROS);
+    script.loop.runFor(11 * SECOND_MICROS);
+    group
+        .getFirst()
+        .submitStatement(new OperatorStatement.CurrentTime(group.getFirst().getWallClockMicros()));
+    script.loop.runFor(5 * SECOND_MICROS);
+
+    assertThat(getClockMicros(group.getLast()) - script.cluster.getUnixMicros())
+        .isGreaterThan(86_399 * SECOND_MICROS);
+    assertThat(getClockMicros(script.getNode(0, 0)) - script.cluster.getUnixMicros())
+        .isLessThan(SECOND_MICROS);
   }
 
   /**
@@ -169,17 +235,6 @@ final class PositionLeadScheduleTest {
     network.setFilter((sender, receiver, _) -> sender == index || receiver == index);
     script.loop.runFor(seconds * SECOND_MICROS);
     network.setFilter((_, _, _) -> false);
-  }
-
-  /** Requires a verdict within 2 s for a new plan that touches every shard. */
-  private static void assertTimelyVerdict(ScriptedCluster script, SimulatedNode node) {
-    long[] cells =
-        IntStream.range(0, script.cluster.getTopology().getShardCount())
-            .mapToLong(script::getCell)
-            .toArray();
-    var submission = script.sendPlan(node, script.createFlight(1, cells));
-    assertThat(script.awaitStatus(submission)).isIn(Status.ADMITTED, Status.EXCLUDED);
-    assertThat(submission.receiveMicros - submission.sendMicros).isLessThan(2 * SECOND_MICROS);
   }
 
   private static long getClockMicros(SimulatedNode node) {

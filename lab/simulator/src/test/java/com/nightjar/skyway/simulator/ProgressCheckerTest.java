@@ -13,9 +13,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class ProgressCheckerTest {
   private final ScriptedCluster script = new ScriptedCluster(3, 1);
   private final ProbePlans probes = new ProbePlans(script.cluster, script.simulator.getHistory());
-  private final ProgressChecker checker =
-      new ProgressChecker(
-          script.simulator, probes, new MajorityClockErrors(script.cluster, probes), Map.of());
+  private final ProgressChecker checker = new ProgressChecker(script.simulator, probes, Map.of());
 
   @ParameterizedTest
   @CsvSource({"35, 0, 0", "35, 100, 1", "10, 0, 1"})
@@ -79,22 +77,17 @@ final class ProgressCheckerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1200, 0", "2900, 1"})
-  void extendsProbeWaitOnlyIfShardSkewExceedsIt(long skewMillis, long expectedRunCount) {
+  @CsvSource({"1200", "2900"})
+  void needsNoLongerWaitIfClocksOfShardsDiffer(long skewMillis) {
     ScriptedCluster shards = new ScriptedCluster(1, 2);
     ProbePlans shardProbes = new ProbePlans(shards.cluster, shards.simulator.getHistory());
-    ProgressChecker shardChecker =
-        new ProgressChecker(
-            shards.simulator,
-            shardProbes,
-            new MajorityClockErrors(shards.cluster, shardProbes),
-            Map.of());
+    ProgressChecker shardChecker = new ProgressChecker(shards.simulator, shardProbes, Map.of());
     shards.getNode(0, 0).setClockError(-1000 * skewMillis);
     shards.loop.runFor(20 * ScriptedCluster.SECOND_MICROS);
+
     shardChecker.requireMajorityProgress();
 
-    assertThat(shardChecker.getCounters().getOrDefault("runs_with_extended_probe_wait", 0L))
-        .isEqualTo(expectedRunCount);
+    assertThat(shardChecker.getCounters()).isEmpty();
   }
 
   private void crashMajority(int silenceSeconds, int rebootPercent) {

@@ -95,6 +95,17 @@ final class ScriptedCluster {
     return Objects.requireNonNull(awaitResult(exchange).verdict(), "pending").status();
   }
 
+  /** Requires a verdict within 2 s for a new plan that touches every shard. */
+  void assertTimelyVerdict(SimulatedNode node) {
+    long[] cells =
+        IntStream.range(0, cluster.getTopology().getShardCount())
+            .mapToLong(this::getCell)
+            .toArray();
+    var submission = sendPlan(node, createFlight(1, cells));
+    assertThat(awaitStatus(submission)).isIn(Status.ADMITTED, Status.EXCLUDED);
+    assertThat(submission.receiveMicros - submission.sendMicros).isLessThan(2 * SECOND_MICROS);
+  }
+
   /** Files a plan, and waits until every region has had time to decide it. */
   Acknowledgement submitPlan(SimulatedNode node, Plan plan) {
     Acknowledgement answer = awaitResult(sendPlan(node, plan));

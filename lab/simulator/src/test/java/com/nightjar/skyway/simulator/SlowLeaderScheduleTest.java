@@ -31,7 +31,7 @@ final class SlowLeaderScheduleTest {
 
     for (int round = 0; round < 20; round++) {
       correctedNodes.forEach(node -> assertTimelyVerdict(script, node));
-      assertThat(getFirstStreamLeader(nodes.getLast())).isNotZero();
+      assertThat(getFirstStreamLeader(nodes.getLast())).isZero();
       script.loop.runFor(SECOND_MICROS / 2);
     }
 

@@ -18,7 +18,11 @@ public sealed interface ProposalMessage extends WireMessage {
                   3,
                   ClockResponse.class,
                   reader ->
-                      new ClockResponse(reader.readLong(), reader.readLong(), reader.readLong())),
+                      new ClockResponse(
+                          reader.readLong(),
+                          reader.readLong(),
+                          reader.readLong(),
+                          reader.readLong())),
               new MessageCodec.Type<>(
                   4, Forward.class, reader -> new Forward(Proposal.readFrom(reader))),
               new MessageCodec.Type<>(
@@ -77,12 +81,17 @@ public sealed interface ProposalMessage extends WireMessage {
     }
   }
 
-  /** The service time and the position clock of a voter. */
-  record ClockResponse(long requestedAtMicros, long serviceMicros, long positionMicros)
+  /** The service time, the position clock and the quorum floor of a voter. */
+  record ClockResponse(
+      long requestedAtMicros, long serviceMicros, long positionMicros, long floorMicros)
       implements ProposalMessage {
     @Override
     public void writeTo(BinaryWriter writer) {
-      writer.writeLong(requestedAtMicros).writeLong(serviceMicros).writeLong(positionMicros);
+      writer
+          .writeLong(requestedAtMicros)
+          .writeLong(serviceMicros)
+          .writeLong(positionMicros)
+          .writeLong(floorMicros);
     }
   }
 

@@ -57,6 +57,10 @@ final class PartitionHealth {
     return monotonicClock.getAsLong() + report.serviceOffsetMicros();
   }
 
+  long getSyncAllowanceMicros() {
+    return report.replication().syncAllowanceMicros();
+  }
+
   UnappliedBacklog getBacklog() {
     return backlog;
   }
@@ -82,7 +86,11 @@ final class PartitionHealth {
     report = newReport;
     clockLag = clockLag.withLag(report.replication().clockLagMicros(), getClockMicros());
     if (hasMajority() && isCurrent()) {
-      lastCurrentMicros = getMonotonicMicros();
+      // Slow disks extend the limit of submissions, but not that of stale reads.
+      lastCurrentMicros =
+          Math.max(
+              lastCurrentMicros,
+              getMonotonicMicros() - Math.max(0, getLagMicros() - PartitionProgress.MAX_LAG_MICROS));
     }
     if (report.replication().isVoting()) {
       firstVoteMicros = Math.min(firstVoteMicros, getClockMicros());
@@ -190,7 +198,7 @@ final class PartitionHealth {
     }
     if (!isCurrent()) {
       return "the node is catching up: it has applied its peers' logs only up to "
-          + (getClockMicros() - getReachedMicros()) / 1_000
+          + getLagMicros() / 1_000
           + " ms ago";
     }
     return isRejoining
@@ -227,7 +235,11 @@ final class PartitionHealth {
   }
 
   private boolean isCurrent() {
-    return getClockMicros() - getReachedMicros() < PartitionProgress.MAX_LAG_MICROS;
+    return getLagMicros() < PartitionProgress.MAX_LAG_MICROS + getSyncAllowanceMicros();
+  }
+
+  private long getLagMicros() {
+    return getClockMicros() - getReachedMicros();
   }
 
   private long getReachedMicros() {

@@ -242,7 +242,10 @@ final class PendingSubmissions {
    * removes the plan, if none remains.
    */
   private boolean expireRequests(PendingPlan plan, long limitMicros) {
-    if (limitMicros <= plan.startMicros + MIN_ACKNOWLEDGEMENT_TIMEOUT_MICROS) {
+    if (limitMicros
+        <= plan.startMicros
+            + MIN_ACKNOWLEDGEMENT_TIMEOUT_MICROS
+            + health.getSyncAllowanceMicros()) {
       return false;
     }
     List<PendingPlan.Request> expired =

@@ -52,7 +52,8 @@ final class ShardClocks {
           new ProposalMessage.ClockResponse(
               request.requestedAtMicros(),
               replicator.getServiceMicros(),
-              replicator.getClockMicros()));
+              replicator.getClockMicros(),
+              replicator.getFloorMicros()));
     }
   }
 
@@ -63,7 +64,7 @@ final class ShardClocks {
           new Sample(response.serviceMicros(), response.requestedAtMicros(), nowMicros);
     }
     replicator.followShards(
-        findMedianDifferenceMicros(nowMicros), response.positionMicros(), response.serviceMicros());
+        findMedianDifferenceMicros(nowMicros), response.positionMicros(), response.floorMicros());
   }
 
   /** Counts only the difference that a sample proves, so equal clocks give exactly 0. */

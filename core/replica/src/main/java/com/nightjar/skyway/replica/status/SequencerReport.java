@@ -24,7 +24,7 @@ public record SequencerReport(
 
   /**
    * Returns how much later than a round trip the median stream's watermark arrives. Failed streams
-   * are a minority, so only a backlog in this node or in most peers raises it.
+   * are a minority, so only a backlog in this node or in most peers raises it. Fewer requests would not make a slow sync faster, so that does not count.
    */
   public long getReplicationDelayMicros() {
     if (!replication.isVoting() || !replication.hasMajority()) {
@@ -36,6 +36,6 @@ public record SequencerReport(
       delays[index] = stream.watermarkLagMicros() - stream.roundTripMicros();
     }
     Arrays.sort(delays);
-    return delays[delays.length / 2];
+    return delays[delays.length / 2] - replication.syncAllowanceMicros();
   }
 }

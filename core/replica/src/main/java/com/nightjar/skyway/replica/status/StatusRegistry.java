@@ -537,7 +537,7 @@ public final class StatusRegistry {
     }
     if (hasPartition(partition -> !partition.isHealthy())
         || getClockMicros() - Positions.getMicros(getMinimum(PartitionProgress::appendPosition))
-            > MAX_HEALTHY_LAG_MICROS) {
+            > MAX_HEALTHY_LAG_MICROS + replication.syncAllowanceMicros()) {
       return hasPartition(PartitionProgress::isBacklogFull)
           ? "too many plans wait to be applied behind an undecided one"
           : "catching up";

@@ -1,7 +1,7 @@
 # A bare majority with one wrong clock delays crossing plans after a clock step below 5 s
 
 Reports: the simulator's [lasting faults](lasting-faults.md), seed 96000371 at ab4143d6
-Status: open
+Status: fixed by [the quorum floor](quorum-floor.md); what follows describes 0.3.0
 
 Several suspensions of all machines left the service time of shard 0 4.7 s behind. One of its three nodes was down, and the wall clock of another was 14 minutes behind, so it took no step.
 Each plan across that shard waited about 4.7 s for its verdict, for as long as these faults lasted.

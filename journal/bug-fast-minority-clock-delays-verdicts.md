@@ -1,7 +1,7 @@
 # One voter's fast position clock delays its group's verdicts
 
 Reports: the simulator's [lasting faults](lasting-faults.md), seed 87001929 at 63b99c83
-Status: partly fixed
+Status: fixed by [the quorum floor](quorum-floor.md); what follows describes 0.3.0
 
 A majority's clocks had been 44 s ahead, and were corrected. One voter kept the wrong clock, and had no frames from the third member, so it kept the wrong service time too.
 The connected majority with correct clocks then refused plans or decided them 44 s late, for as long as that fault lasted.

@@ -1,7 +1,7 @@
 # A minority of wrong clocks sets the time after `attest` or `bootstrap`
 
 Reports: recovery 4
-Status: partly fixed
+Status: fixed by [the quorum floor](quorum-floor.md); what follows describes 0.3.0
 
 An independent tester (a model) of recovery found it. Valid plans got a final 400 from a healthy node. After `bootstrap` that lasted when all nodes had joined, because positions stayed a day ahead.
 

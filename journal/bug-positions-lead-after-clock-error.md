@@ -1,7 +1,7 @@
 # Positions stay ahead after a majority's clock error
 
 Reports: the simulator's [lasting faults](lasting-faults.md)
-Status: partly fixed
+Status: fixed by [the quorum floor](quorum-floor.md); what follows describes 0.3.0
 
 After a majority's clocks had been up to 5 minutes ahead and were corrected, a flight that ended within the next minutes got a final 400, "has wholly ended".
 

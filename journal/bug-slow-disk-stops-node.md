@@ -1,7 +1,7 @@
 # A slow disk stopped a bare majority, or a rejoining node
 
 Reports: recovery 7, stress 4
-Status: partly fixed
+Status: fixed by [the quorum floor](quorum-floor.md); what follows describes 0.3.0
 
 Independent testers (models), areas recovery and stress, found both.
 

@@ -1,0 +1,49 @@
+# The quorum floor, and slow disks
+
+## Problem
+
+A verdict waits for the lowest position clock of any leader, in any of its shards. Each simulator finding had added a rule for one way in which those clocks part: following a slowed clock,
+following within the wall clocks, suspecting a slow clock, withholding a hand-back, and a clock term in forwarding. Four known issues remained, and the progress check had three exemptions for them.
+
+## Options
+
+| option | assessment |
+|---|---|
+| logical positions | Eviction is irreversible, so its time would need the same budget, and replication too. Reasoned |
+| follow the highest clock | One fast node moves all by minutes. Modelled |
+| a floor alone, or a cap alone | Waits of about 300 s remain. Modelled, 3,000 seeds |
+| **a floor and a cap, both from a majority** | Chosen. The model's longest wait was 1.15 s. It replaces all five rules |
+
+## Changes to the modelled design
+
+- **The cap extrapolates, and the floor does not.** The model capped at the floor plus 500 ms. A link with a queue of 600 ms, or a pause, would then hold back correct clocks, and lag checks would need a second clock.
+  The cap is now the majority's extrapolated clock plus 250 ms, and keeps running without a majority, so one clock serves stamps and lag checks. Only the floor feeds back into clocks, so only it must not extrapolate.
+- **Another shard's floor is followed whole or not at all.** Following up to the budget would hold a correct shard 5 minutes ahead for as long as the other is a day ahead, and end no wait.
+- **The lag still comes from the uncapped clock.** From the capped one, two voters could keep different lags, and `coversAllAttempts` assumes that they do not.
+- **A start takes the floor from the log only within 15 minutes.** A part of a crossing plan is appended at the other shard's position, whatever that is.
+- **No `--time` for `attest` and `bootstrap`.** `confirm-time` already carries an operator's time, and a waiting member now uses it to select one of the wall clocks.
+
+## Slow disks
+
+The horizon's extension kept watermarks current, but made every takeover stamp up to 3.4 s ahead, and ended at syncs of 3 s. A plan and the horizon that covers it commit together, so the extension gained no verdict.
+It is gone. Twice the majority's sync latency, up to 20 s, now extends the limit for submissions and the acknowledgement timeout. Reads are stale at the same lag as before.
+
+The scripted test on two shards then got 429: overload control took the watermarks' lag for a queue. It now subtracts the allowance.
+
+## Checks
+
+| schedule | before | now |
+|---|---|---|
+| a fast surrogate seals all streams (seeds 96000025, 96007872) | 44 s | under 2 s |
+| a bare majority misses a step of 3 to 4.7 s (seeds 3786, 96000371) | that long, for every crossing plan | under 2 s |
+| attestation with corrected clocks (seeds 2699, 4382) | 148 s and 163 s in the seeds | under 2 s |
+| one shard was 240 s ahead | over 15 s | under 2 s |
+| a partition outlasts a backward step | 503 for a minute | under 2 s |
+| a node returns 4 minutes ahead; a shard restarts 10 minutes behind | not run | under 2 s |
+
+A seed replays only at its commit, so these are scripts of the traced causes. Seeds 7100128, 96015948, 96016384 and 96017970 were never traced; each reported a position lead.
+
+## Cost and limits
+
+A frame has 16 more bytes. After a majority was ahead, flights that end within the lead get 503 in every shard, and no longer only in that one.
+Shards that are further apart than the budget, as after a first start with wrong clocks, still wait for each other.

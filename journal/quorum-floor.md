@@ -23,6 +23,12 @@ following within the wall clocks, suspecting a slow clock, withholding a hand-ba
 - **A start takes the floor from the log only within 15 minutes.** A part of a crossing plan is appended at the other shard's position, whatever that is.
 - **No `--time` for `attest` and `bootstrap`.** `confirm-time` already carries an operator's time, and a waiting member now uses it to select one of the wall clocks.
 
+## What failed
+
+- **A flight that had ended 20 s ago was admitted** (seed 178 of the fixed seeds, before the merge). The service time had just stepped by 27 s, and the cap had not followed yet. A deadline was judged by the position plus the lag, which was 0.
+  The service time now ends stamping too.
+- **A step gave a healthy node a watermark lead of 235 ms.** The cap splits a step in two, so it looked like recurring lateness. A difference above the cap no longer counts as lateness.
+
 ## Slow disks
 
 The horizon's extension kept watermarks current, but made every takeover stamp up to 3.4 s ahead, and ended at syncs of 3 s. A plan and the horizon that covers it commit together, so the extension gained no verdict.

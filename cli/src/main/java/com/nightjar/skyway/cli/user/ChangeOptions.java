@@ -144,7 +144,8 @@ public final class ChangeOptions {
   /** Prints the outcome, and returns the exit code. */
   public int printReport(Report report) {
     long version = report.version();
-    return printReport(report,
+    return printReport(
+        report,
         switch (report.outcome()) {
           case APPLIED -> "applied: the configuration is now version " + version;
           case UNCHANGED -> "unchanged: version " + version + " already has this setting";
@@ -223,7 +224,8 @@ public final class ChangeOptions {
     }
     PlanId id = client.computePlanId(plan);
     printProgress(
-        "changing configuration version %d, which needs a vote from every partition".formatted(version));
+        "changing configuration version %d, which needs a vote from every partition"
+            .formatted(version));
     SubmitAnswer answer;
     try {
       answer = client.submitPlan(plan);

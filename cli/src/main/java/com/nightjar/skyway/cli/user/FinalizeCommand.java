@@ -34,8 +34,8 @@ final class FinalizeCommand implements Callable<Integer> {
       description = "Cancels an unfinished finalization, so that a rollback is possible again.")
   private boolean isAbort;
 
-/** The cluster version after the change. */
-private int clusterVersion;
+  /** The cluster version after the change. */
+  private int clusterVersion;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -49,9 +49,18 @@ private int clusterVersion;
         waitForPinRemoval(client);
       }
       return switch (report.outcome()) {
-        case APPLIED -> change.printReport(report, (isAbort ? "applied: the cluster version stays %d, and a rollback is possible" : "applied: the cluster version is now %d").formatted(clusterVersion));
-        case UNCHANGED -> change.printReport(report, "unchanged: cluster version %d is already final".formatted(clusterVersion));
-        case WOULD_APPLY -> change.printReport(report, "dry run: the cluster version would be " + clusterVersion);
+        case APPLIED ->
+            change.printReport(
+                report,
+                (isAbort
+                        ? "applied: the cluster version stays %d, and a rollback is possible"
+                        : "applied: the cluster version is now %d")
+                    .formatted(clusterVersion));
+        case UNCHANGED ->
+            change.printReport(
+                report, "unchanged: cluster version %d is already final".formatted(clusterVersion));
+        case WOULD_APPLY ->
+            change.printReport(report, "dry run: the cluster version would be " + clusterVersion);
         case REFUSED, SUPERSEDED, UNDECIDED -> change.printReport(report);
       };
     }
@@ -72,7 +81,7 @@ private int clusterVersion;
             .mapToInt(VersionReport::latest)
             .reduce(ClusterVersion.LATEST.getNumber(), Math::max);
     clusterVersion = isAbort ? active : Math.max(active, latest);
- if (latest <= active) {
+    if (latest <= active) {
       if (isAbort) {
         throw RequestException.createInvalid(
             "cluster version %d is already final, so no rollback is possible", active);

@@ -85,7 +85,8 @@ class ConfigurationClusterTest {
         runSuccessfully("config", "airspace", "--at=30,-100", "--capacity=9", "--reason=new hub");
     JsonNode admitted = submitPlan(createFlight("acme", "after", 30, 6, false));
 
-    assertThat(raise.errors()).contains("skyway config airspace: all nodes have configuration version");
+    assertThat(raise.errors())
+        .contains("skyway config airspace: all nodes have configuration version");
     assertThat(admitted.path("status").asText()).isEqualTo("admitted");
     assertThat(runSuccessfully("config", "airspace", "--at=30,-100", "--capacity=9").output())
         .startsWith("unchanged");

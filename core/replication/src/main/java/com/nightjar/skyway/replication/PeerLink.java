@@ -45,9 +45,12 @@ final class PeerLink {
     frameAges.recordLag(nowMicros, ageMicros);
     // A peer that stalls while it recovers then leads its stream with a watermark lead. Its
     // position clock is not set yet.
-    lags.recordLag(
-        nowMicros,
-        report.isVoting() ? clock.getSteeredMicros() - clocks.steeredMicros() : ageMicros);
+    long lagMicros = clock.getSteeredMicros() - clocks.steeredMicros();
+    // A larger difference of the clocks is a step, which the floor passes on within a round trip.
+    boolean isStep =
+        clock.getUncappedMicros() - clocks.steeredMicros() - ageMicros
+            > QuorumFloor.MAX_LEAD_MICROS;
+    lags.recordLag(nowMicros, report.isVoting() && !isStep ? lagMicros : ageMicros);
     sequence = frame.sequence();
     clocks = frame.clocks();
     incarnations = frame.incarnations();

@@ -13,7 +13,10 @@ import java.util.Objects;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A healthy node does not lead its stream, so another region stamps its crossing plans. */
+/**
+ * A healthy node closes its stream ahead of its slow clock, so another region stamps its crossing
+ * plans.
+ */
 final class ForwardingScheduleTest {
   private final ScriptedCluster script = new ScriptedCluster(3, 2);
   private final SimulatedNode homeNode = script.getNode(0, 0);
@@ -38,13 +41,17 @@ final class ForwardingScheduleTest {
     script.loop.runFor(15 * SECOND_MICROS);
     script.getNode(1, stampingRegion).crashNode();
     script.loop.runFor(3 * SECOND_MICROS);
-    var status = Objects.requireNonNull(homeNode.getProcess()).getStatus();
-    assertThat(status.replication().streams().getFirst().leader()).isNotZero();
 
     var exchange = script.sendPlan(homeNode, createPlanWithHomeInFirstShard());
 
     assertThat(script.awaitStatus(exchange)).isEqualTo(Status.ADMITTED);
     assertThat(exchange.receiveMicros - exchange.sendMicros).isLessThan(2 * SECOND_MICROS);
+    assertThat(
+            Objects.requireNonNull(homeNode.getProcess())
+                .getStatus()
+                .counters()
+                .get("forwarded_plans"))
+        .isPositive();
     homeNode.getMachine().correctClock();
     script.checkPromises();
   }

@@ -67,7 +67,8 @@ final class PartitionHealth {
 
   /** Returns whether a plan with this deadline in service time can no longer be stamped. */
   boolean isExpired(long expiryMicros) {
-    return getClockMicros() + report.replication().clockLagMicros() > expiryMicros;
+    return Math.max(getClockMicros() + report.replication().clockLagMicros(), getServiceMicros())
+        > expiryMicros;
   }
 
   /** See {@link ClockLag#coversAllAttempts}. */
@@ -90,7 +91,8 @@ final class PartitionHealth {
       lastCurrentMicros =
           Math.max(
               lastCurrentMicros,
-              getMonotonicMicros() - Math.max(0, getLagMicros() - PartitionProgress.MAX_LAG_MICROS));
+              getMonotonicMicros()
+                  - Math.max(0, getLagMicros() - PartitionProgress.MAX_LAG_MICROS));
     }
     if (report.replication().isVoting()) {
       firstVoteMicros = Math.min(firstVoteMicros, getClockMicros());

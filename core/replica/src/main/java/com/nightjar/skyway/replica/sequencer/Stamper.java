@@ -53,7 +53,10 @@ final class Stamper {
             after,
             replicator.getClockMicros(),
             registry.getReport().replication().recovery().getIncarnationResidue());
-    long lagMicros = registry.getReport().replication().clockLagMicros();
+    // A capped clock is further behind the service time than its lag.
+    long lagMicros =
+        Math.max(
+            registry.getReport().replication().clockLagMicros(), replicator.getClockGapMicros());
     if (position > proposal.until()
         || Positions.getMicros(position) + lagMicros > proposal.expiryMicros()) {
       return Positions.ORIGIN;

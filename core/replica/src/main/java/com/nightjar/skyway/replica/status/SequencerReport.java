@@ -24,7 +24,8 @@ public record SequencerReport(
 
   /**
    * Returns how much later than a round trip the median stream's watermark arrives. Failed streams
-   * are a minority, so only a backlog in this node or in most peers raises it. Fewer requests would not make a slow sync faster, so that does not count.
+   * are a minority, so only a backlog in this node or in most peers raises it. Fewer requests would
+   * not make a slow sync faster, so that does not count.
    */
   public long getReplicationDelayMicros() {
     if (!replication.isVoting() || !replication.hasMajority()) {

@@ -65,6 +65,16 @@ final class PartitionHealthTest {
     assertThat(coversAllAttempts(nowMicros, expiryMicros)).isTrue();
   }
 
+  @Test
+  void expiresPlanByServiceTimeWhileCapHoldsPositionsBack() {
+    health.updateReport(
+        new SequencerReport(
+            new ReplicationStatus(true, true, 1, "", List.of()), 0, 27_000_000, Map.of()));
+
+    assertThat(health.isExpired(nowMicros + 7_000_000)).isTrue();
+    assertThat(coversAllAttempts(nowMicros, nowMicros + 7_000_000)).isFalse();
+  }
+
   private boolean coversAllAttempts(long positionMicros, long expiryMicros) {
     return health.coversAllAttempts(Positions.createPosition(positionMicros, 0), expiryMicros);
   }

@@ -45,6 +45,7 @@ def create_cluster(options, init_options):
     cluster_directory = options.output / "cluster"
     with tempfile.TemporaryDirectory() as directory:
         sample_options = ["--rate", 40_000, "--seconds", 5, "--seed", options.seed, "--output", directory]
+        sample_options += ["--parts", len(options.generators)]
         if start_lab_command(options.build, ["bench", "generate", *sample_options]).wait() != 0:
             raise SystemExit("bench generate failed")
         topology_file = Path(directory, "topology.json")

@@ -37,7 +37,12 @@ final class TrafficSampler {
       if (plans.isEmpty()) {
         break;
       }
-      plans.forEach(plan -> balancer.addPlan(plan.id(), Objects.requireNonNull(plan.plan())));
+      plans.forEach(plan ->
+          balancer.addPlan(
+              parseMicros(plan.position()) / 1000,
+              null,
+              plan.id(),
+              Objects.requireNonNull(plan.plan())));
       long pageEndMicros = parseMicros(plans.getLast().position()) + 1;
       startMicros = pageEndMicros + (endMicros - pageEndMicros) / remainingCount;
     }

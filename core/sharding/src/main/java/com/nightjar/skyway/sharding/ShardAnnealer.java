@@ -17,17 +17,14 @@ final class ShardAnnealer {
   /** The other moves go to the shard of a group that shares a plan. */
   private static final double RANDOM_TARGET_SHARE = 0.2;
 
-  /**
-   * Plans that one region submits for the same distinct groups. The first group has their home
-   * zone.
-   */
+  /** A {@link PlanClass} of groups, with its rate. */
   @SuppressWarnings("ArrayRecordComponent") // Nobody modifies or compares the array.
-  record PlanClass(int[] groups, int region, double planRate) {}
+  record PlanFlow(int[] groups, int region, int period, double planRate) {}
 
   private final int shardCount;
   private final int[] shardByGroup;
   private final int[] groupCountByShard;
-  private final List<List<PlanClass>> classesByGroup;
+  private final List<List<PlanFlow>> flowsByGroup;
   private final ShardCostModel model;
   private final int[] shardBuffer;
   private final long[] lastVisitByShard;
@@ -38,23 +35,21 @@ final class ShardAnnealer {
    */
   private long visitCount;
 
-  /**
-   * The annealer changes {@code shardByGroup}. Every group is in at least one of {@code classes}.
-   */
-  ShardAnnealer(int shardCount, int regionCount, int[] shardByGroup, List<PlanClass> classes) {
-    this.shardCount = shardCount;
+  /** The annealer changes {@code shardByGroup}. Every group is in at least one of {@code flows}. */
+  ShardAnnealer(ShardCostModel model, int[] shardByGroup, List<PlanFlow> flows) {
+    this.model = model;
+    shardCount = model.getShardCount();
     this.shardByGroup = shardByGroup;
     groupCountByShard = new int[shardCount];
     fillEmptyShards();
-    model = new ShardCostModel(shardCount, regionCount);
     shardBuffer = new int[shardCount];
     lastVisitByShard = new long[shardCount];
-    classesByGroup =
-        Stream.<List<PlanClass>>generate(ArrayList::new).limit(shardByGroup.length).toList();
-    for (PlanClass plans : classes) {
-      addPlans(plans, 1);
-      for (int group : plans.groups()) {
-        classesByGroup.get(group).add(plans);
+    flowsByGroup =
+        Stream.<List<PlanFlow>>generate(ArrayList::new).limit(shardByGroup.length).toList();
+    for (PlanFlow flow : flows) {
+      addFlow(flow, 1);
+      for (int group : flow.groups()) {
+        flowsByGroup.get(group).add(flow);
       }
     }
   }
@@ -110,31 +105,31 @@ final class ShardAnnealer {
     if (random.nextDouble() < RANDOM_TARGET_SHARE) {
       return random.nextInt(shardCount);
     }
-    List<PlanClass> classes = classesByGroup.get(group);
-    int[] neighbors = classes.get(random.nextInt(classes.size())).groups();
+    List<PlanFlow> flows = flowsByGroup.get(group);
+    int[] neighbors = flows.get(random.nextInt(flows.size())).groups();
     return shardByGroup[neighbors[random.nextInt(neighbors.length)]];
   }
 
   private void moveGroup(int group, int shard) {
-    for (PlanClass plans : classesByGroup.get(group)) {
-      addPlans(plans, -1);
+    for (PlanFlow flow : flowsByGroup.get(group)) {
+      addFlow(flow, -1);
     }
     assignGroup(group, shard);
-    for (PlanClass plans : classesByGroup.get(group)) {
-      addPlans(plans, 1);
+    for (PlanFlow flow : flowsByGroup.get(group)) {
+      addFlow(flow, 1);
     }
   }
 
-  private void addPlans(PlanClass plans, int sign) {
-    visitCount += plans.groups().length;
+  private void addFlow(PlanFlow flow, int sign) {
+    visitCount += flow.groups().length;
     int count = 0;
-    for (int group : plans.groups()) {
+    for (int group : flow.groups()) {
       int shard = shardByGroup[group];
       if (lastVisitByShard[shard] != visitCount) {
         lastVisitByShard[shard] = visitCount;
         shardBuffer[count++] = shard;
       }
     }
-    model.addPlans(shardBuffer, count, plans.region(), sign * plans.planRate());
+    model.addPlans(shardBuffer, count, flow.region(), flow.period(), sign * flow.planRate());
   }
 }

@@ -1,9 +1,7 @@
 package com.nightjar.skyway.sharding;
 
 import com.nightjar.skyway.model.Airspace;
-import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.ShardMap;
-import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.model.Zones;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -32,42 +30,37 @@ final class ShardMapSearch {
   private static final long MAX_VISITS_PER_LEVEL = 30_000_000;
 
   /** It ends the search of a small sample early. */
-  private static final long MAX_VISITS_PER_CLASS = 10_000;
+  private static final long MAX_VISITS_PER_FLOW = 10_000;
 
   private final int shardCount;
-  private final Topology topology;
-  private final Airspace airspace;
-  private final Map<List<Integer>, Integer> planCountByFootprint;
-  private final TreeMap<Integer, Integer> planCountByZone = new TreeMap<>();
-  private final Map<Integer, Integer> regionByZone = new HashMap<>();
+  private final Traffic traffic;
+  private final double[] slownessByNode;
+  private final TreeMap<Integer, Double> planRateByZone = new TreeMap<>();
   private final TreeMap<Integer, Integer> shardByZone = new TreeMap<>();
   private final ShardMap hashedMap;
-  private final int planCount;
+  private final double totalRate;
 
-  /** A footprint is a plan's distinct zones, with its home zone first. */
-  ShardMapSearch(
-      int shardCount,
-      Topology topology,
-      Airspace airspace,
-      Map<List<Integer>, Integer> planCountByFootprint) {
+  /** See {@link ShardCostModel} for {@code slownessByNode}. */
+  ShardMapSearch(int shardCount, Airspace airspace, Traffic traffic, double[] slownessByNode) {
     this.shardCount = shardCount;
-    this.topology = topology;
-    this.airspace = airspace;
-    this.planCountByFootprint = planCountByFootprint;
+    this.traffic = traffic;
+    this.slownessByNode = slownessByNode;
     hashedMap = ShardMap.createHashed(shardCount, airspace);
-    planCount = planCountByFootprint.values().stream().mapToInt(Integer::intValue).sum();
-    planCountByFootprint.forEach(
-        (zones, count) -> zones.forEach(zone -> planCountByZone.merge(zone, count, Integer::sum)));
+    totalRate = traffic.planRateByClass().values().stream().mapToDouble(Double::doubleValue).sum();
+    traffic
+        .planRateByClass()
+        .forEach((plans, rate) ->
+            plans.units().forEach(zone -> planRateByZone.merge(zone, rate, Double::sum)));
   }
 
   /**
    * Returns a map with one partition for each shard. It is hashed if the sample has too few zones.
    */
   ShardMap findShardMap() {
-    if (planCountByZone.size() < shardCount) {
+    if (planRateByZone.size() < shardCount) {
       return hashedMap;
     }
-    planCountByZone.keySet().forEach(zone -> shardByZone.put(zone, hashedMap.getShard(zone)));
+    planRateByZone.keySet().forEach(zone -> shardByZone.put(zone, hashedMap.getShard(zone)));
     SplittableRandom random = new SplittableRandom(1);
     for (double groupShare : GROUP_SHARES) {
       annealLevel(groupShare / shardCount, random);
@@ -75,24 +68,9 @@ final class ShardMapSearch {
     return createShardMap();
   }
 
-  /** Returns the cost of the sample under {@code map}. */
-  ShardCostModel createCostModel(ShardMap map) {
-    ShardCostModel model = new ShardCostModel(shardCount, topology.regions().size());
-    planCountByFootprint.forEach((zones, count) -> {
-      int[] shards = zones.stream().mapToInt(map::getShard).distinct().toArray();
-      model.addPlans(
-          shards, shards.length, findNearestRegion(zones.getFirst()), getPlanRate(count));
-    });
-    return model;
-  }
-
-  private double getPlanRate(int sampledCount) {
-    return ShardCostModel.PLANS_PER_SECOND_PER_SHARD * shardCount / planCount * sampledCount;
-  }
-
   private void annealLevel(double maxGroupShare, RandomGenerator random) {
     List<List<Integer>> groups = new ArrayList<>();
-    addGroups(List.copyOf(planCountByZone.keySet()), 1, maxGroupShare * planCount, groups);
+    addGroups(List.copyOf(planRateByZone.keySet()), 1, maxGroupShare * totalRate, groups);
     Map<Integer, Integer> groupByZone = new HashMap<>();
     int[] shardByGroup = new int[groups.size()];
     for (int group = 0; group < groups.size(); group++) {
@@ -101,11 +79,12 @@ final class ShardMapSearch {
         groupByZone.put(zone, group);
       }
     }
-    List<ShardAnnealer.PlanClass> classes = listPlanClasses(groupByZone);
-    new ShardAnnealer(shardCount, topology.regions().size(), shardByGroup, classes)
+    List<ShardAnnealer.PlanFlow> flows = listFlows(groupByZone);
+    ShardCostModel model = new ShardCostModel(shardCount, traffic.periodCount(), slownessByNode);
+    new ShardAnnealer(model, shardByGroup, flows)
         .runAnnealing(
             TEMPERATURE_FACTOR * maxGroupShare,
-            Math.min(MAX_VISITS_PER_LEVEL, MAX_VISITS_PER_CLASS * classes.size()),
+            Math.min(MAX_VISITS_PER_LEVEL, MAX_VISITS_PER_FLOW * flows.size()),
             random);
     groupByZone.forEach((zone, group) -> shardByZone.put(zone, shardByGroup[group]));
   }
@@ -115,7 +94,7 @@ final class ShardMapSearch {
    * too busy.
    */
   private void addGroups(
-      List<Integer> zones, int resolution, double maxPlanCount, List<List<Integer>> groups) {
+      List<Integer> zones, int resolution, double maxPlanRate, List<List<Integer>> groups) {
     for (List<Integer> group :
         zones.stream()
             .collect(
@@ -125,44 +104,37 @@ final class ShardMapSearch {
                     Collectors.toList()))
             .values()) {
       if (group.size() > 1
-          && group.stream().mapToInt(zone -> planCountByZone.getOrDefault(zone, 0)).sum()
-              > maxPlanCount) {
-        addGroups(group, resolution + 1, maxPlanCount, groups);
+          && group.stream().mapToDouble(zone -> planRateByZone.getOrDefault(zone, 0.0)).sum()
+              > maxPlanRate) {
+        addGroups(group, resolution + 1, maxPlanRate, groups);
       } else {
         groups.add(group);
       }
     }
   }
 
-  private List<ShardAnnealer.PlanClass> listPlanClasses(Map<Integer, Integer> groupByZone) {
-    record Key(List<Integer> groups, int region) {}
-
-    Map<Key, Integer> planCountByKey = new LinkedHashMap<>();
-    planCountByFootprint.forEach((zones, count) ->
-        planCountByKey.merge(
-            new Key(
-                zones.stream().map(zone -> groupByZone.getOrDefault(zone, 0)).distinct().toList(),
-                regionByZone.computeIfAbsent(zones.getFirst(), this::findNearestRegion)),
-            count,
-            Integer::sum));
-
-    return planCountByKey.entrySet().stream()
-        .map(entry ->
-            new ShardAnnealer.PlanClass(
-                entry.getKey().groups().stream().mapToInt(Integer::intValue).toArray(),
-                entry.getKey().region(),
-                getPlanRate(entry.getValue())))
-        .toList();
-  }
-
-  /** Most plans are submitted in the region nearest to their home zone. */
-  private int findNearestRegion(int zone) {
-    int cellZone =
-        Zones.isNetworkZone(zone)
-            ? hashedMap.networkZones().get(Zones.getNetworkIndex(zone))
-            : zone;
-    return topology.findNearestRegion(
-        Cells.H3.cellToLatLng(Zones.getZoneCell(cellZone, airspace.getCellResolution())));
+  private List<ShardAnnealer.PlanFlow> listFlows(Map<Integer, Integer> groupByZone) {
+    Map<PlanClass, Double> planRateByClass = new LinkedHashMap<>();
+    traffic
+        .planRateByClass()
+        .forEach((plans, rate) -> {
+          List<Integer> groups =
+              plans.units().stream()
+                  .map(zone -> groupByZone.getOrDefault(zone, 0))
+                  .distinct()
+                  .toList();
+          planRateByClass.merge(
+              new PlanClass(groups, plans.region(), plans.period()), rate, Double::sum);
+        });
+    List<ShardAnnealer.PlanFlow> flows = new ArrayList<>();
+    planRateByClass.forEach((plans, rate) ->
+        flows.add(
+            new ShardAnnealer.PlanFlow(
+                plans.units().stream().mapToInt(Integer::intValue).toArray(),
+                plans.region(),
+                plans.period(),
+                rate)));
+    return flows;
   }
 
   private ShardMap createShardMap() {

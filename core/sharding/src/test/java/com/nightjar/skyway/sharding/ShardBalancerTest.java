@@ -20,6 +20,9 @@ import com.nightjar.skyway.model.Zones;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ShardBalancerTest {
@@ -125,7 +128,7 @@ class ShardBalancerTest {
   }
 
   @Test
-  void ranksNodeWithRequestsAboveItsPeerAndOtherShard() {
+  void estimatesNodeWithRequestsAboveItsPeerAndOtherShard() {
     long busyCell = getCenterCell(ReferenceNetwork.REGIONS.get(1));
     addPlans(100, busyCell);
     addPlans(1, getCenterCell(ReferenceNetwork.REGIONS.getFirst()));
@@ -133,9 +136,77 @@ class ShardBalancerTest {
     ShardMap map = balancer.createShardMap(topology, null);
     int shard = map.getShard(Zones.getCellZone(busyCell));
 
-    assertThat(balancer.rankNodes(topology, map))
-        .map(Topology.Node::name)
-        .startsWith("san-francisco" + shard, "seattle" + shard, "seattle" + (1 - shard));
+    List<Double> loads =
+        balancer.estimateLoad(topology, map, Calibration.createUniform(topology)).meanLoads();
+
+    assertThat(
+            List.of(
+                loads.get(topology.getNodeIndex(1 - shard, 0)),
+                loads.get(topology.getNodeIndex(shard, 0)),
+                loads.get(topology.getNodeIndex(shard, 1))))
+        .isSorted()
+        .doesNotHaveDuplicates();
+  }
+
+  /** On average, any two zones have half of the plans. */
+  @Test
+  void separatesZonesThatAreBusyAtTheSameTime() {
+    for (List<Integer> pair : List.of(List.of(0, 1), List.of(0, 2), List.of(0, 3))) {
+      ShardBalancer periodBalancer = new ShardBalancer(AIRSPACE);
+      for (int index = 0; index < 4 * 6_000; index++) {
+        int timeMillis = index + (pair.contains(index % 4) ? 0 : 100_000);
+        periodBalancer.addPlan(null, new SampledPlan(timeMillis, List.of(getZone(index % 4)), 1));
+      }
+
+      ShardMap map = periodBalancer.createShardMap(createTopology(1, 2), null);
+
+      assertThat(pair).map(index -> map.getShard(getZone(index))).containsExactlyInAnyOrder(0, 1);
+    }
+  }
+
+  @Test
+  void givesSlowNodeLessTraffic() {
+    cells.forEach(cell -> addPlans(10, cell));
+    Topology topology = createTopology(1, 2);
+
+    for (int slowShard = 0; slowShard < 2; slowShard++) {
+      Calibration calibration = new Calibration(40_000, Map.of("seattle" + slowShard, 2.5));
+      ShardMap map = balancer.createShardMap(topology, null, calibration);
+
+      assertThat(cells)
+          .map(cell -> map.getShard(Zones.getCellZone(cell)))
+          .containsOnlyOnce(slowShard);
+    }
+  }
+
+  @Test
+  void countsPlansInTheRegionThatSentThem() {
+    Topology topology = createTopology(2, 1);
+    int zone = Zones.getCellZone(getCenterCell(ReferenceNetwork.REGIONS.getFirst()));
+    balancer.addPlan("san-francisco", new SampledPlan(0, List.of(zone), 1));
+
+    List<Double> loads =
+        balancer
+            .estimateLoad(
+                topology, ShardMap.createHashed(1, AIRSPACE), Calibration.createUniform(topology))
+            .meanLoads();
+
+    assertThat(loads.get(1)).isGreaterThan(loads.get(0));
+  }
+
+  @Test
+  void resamplingKeepsEachFootprintsPlanCount() {
+    List<SampledPlan> plans =
+        IntStream.range(0, 30_000)
+            .mapToObj(
+                index -> new SampledPlan(index, List.of(index / 10_000), 1 + index / 10_000 * 4))
+            .toList();
+
+    List<SampledPlan> selected = SampledPlan.resamplePlans(plans, 150, new SplittableRandom(1));
+
+    assertThat(selected).hasSize(150).allMatch(plan -> plan.planCount() == 1_000);
+    assertThat(selected).filteredOn(plan -> plan.zones().getFirst() == 0).hasSize(10);
+    assertThat(selected).filteredOn(plan -> plan.zones().getFirst() == 2).hasSize(90);
   }
 
   @Test
@@ -184,6 +255,10 @@ class ShardBalancerTest {
     return new Topology(regions, nodes);
   }
 
+  private int getZone(int cellIndex) {
+    return Zones.getCellZone(cells.get(cellIndex));
+  }
+
   private void addPlans(int planCount, long... planCells) {
     Reservation reservation =
         new Reservation(CellSet.of(planCells), 1, TestPlans.createWindow(0, 1));
@@ -198,7 +273,7 @@ class ShardBalancerTest {
             List.of(),
             List.of());
     for (int index = 0; index < planCount; index++) {
-      balancer.addPlan(PlanCodec.encodePlan(plan, AIRSPACE).id(), plan);
+      balancer.addPlan(0, null, PlanCodec.encodePlan(plan, AIRSPACE).id(), plan);
     }
   }
 }

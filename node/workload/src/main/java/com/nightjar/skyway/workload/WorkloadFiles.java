@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -66,9 +67,15 @@ public final class WorkloadFiles {
     return new FileWorkload(directory.resolve(PLANS_FILE_NAME), airspace, part);
   }
 
-  /** Opens a file of operations that were written for {@code airspace}. */
-  static Workload openOperations(Path file, AirspaceConfig airspace) throws IOException {
-    return new FileWorkload(file, airspace, Part.WHOLE);
+  /** Visits the operations of {@code file} whose line {@code isSelected} accepts. */
+  static void visitOperations(
+      Path file, AirspaceConfig airspace, Predicate<String> isSelected, Consumer<Operation> visitor)
+      throws IOException {
+    try (FileWorkload workload = new FileWorkload(file, airspace, Part.WHOLE)) {
+      while (workload.readLine(isSelected) instanceof Operation operation) {
+        visitor.accept(operation);
+      }
+    }
   }
 
   private static void writeOperation(JsonGenerator generator, Operation operation)
@@ -154,16 +161,16 @@ public final class WorkloadFiles {
     @Override
     public Predicate<String> createTargetFilter() throws IOException {
       Set<String> references = new HashSet<>();
-      try (FileWorkload scan = new FileWorkload(path, airspace, part)) {
-        Predicate<String> hasTargets = line -> line.contains("replaces_references");
-        for (Operation next = scan.readLine(hasTargets);
-            next != null;
-            next = scan.readLine(hasTargets)) {
-          if (next instanceof Operation.Submit submit) {
-            references.addAll(submit.targetReferences());
-          }
-        }
-      }
+      visitOperations(
+          path,
+          airspace,
+          line -> line.contains("replaces_references"),
+          operation -> {
+            if (operation instanceof Operation.Submit submit
+                && part.containsOperator(submit.operator())) {
+              references.addAll(submit.targetReferences());
+            }
+          });
       return references::contains;
     }
 

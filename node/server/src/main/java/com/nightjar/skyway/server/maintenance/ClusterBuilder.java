@@ -120,7 +120,7 @@ public record ClusterBuilder(
     history.scanPlans(plan -> {
       Plan content = plan.plan().decodePlan();
       if (Positions.getMicros(plan.position()) >= minMicros) {
-        balancer.addPlan(plan.getId(), content);
+        balancer.addPlan(plan.getFiledMicros() / 1000, null, plan.getId(), content);
       }
       if (content.options().change() instanceof ConfigurationChange change
           && change.edit() instanceof TokenKeySet keySet

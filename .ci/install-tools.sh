@@ -6,7 +6,8 @@ required_programs=(curl:curl unzip:unzip flock:util-linux renice:bsdutils /usr/b
   node:nodejs npx:npm git:git chromium:chromium chromedriver:chromium-driver promtool:prometheus
   faketime:faketime gcc:gcc ip:iproute2 nft:nftables openssl:openssl)
 required_modules=(h2:python3-h2 pytest:python3-pytest xdist:python3-pytest-xdist
-  pytest_timeout:python3-pytest-timeout)
+  pytest_timeout:python3-pytest-timeout httpx:python3-httpx yaml:python3-yaml pip:python3-pip
+  setuptools:python3-setuptools wheel:python3-wheel)
 missing_packages=()
 for entry in "${required_programs[@]}"; do
   command -v "${entry%:*}" >/dev/null || missing_packages+=("${entry#*:}")
@@ -27,7 +28,8 @@ fi
 lint_directory=$HOME/.cache/skyway-lint
 [[ -x $lint_directory/bin/ruff ]] ||
   micromamba create -y -q -p "$lint_directory" -c conda-forge ruff=0.16 shellcheck=0.11 go-shfmt
-# mypy reads the type annotations of pytest and h2 from its own environment.
-mypy_directory=$HOME/.cache/skyway-mypy
-[[ -x $mypy_directory/bin/mypy ]] ||
-  micromamba create -y -q -p "$mypy_directory" -c conda-forge python=3.11 mypy=2.3 pytest=9.1 h2=4.4
+# mypy reads type annotations from its own environment. The generated Python client runs there too.
+python_directory=$HOME/.cache/skyway-python
+[[ -x $python_directory/bin/mypy ]] ||
+  micromamba create -y -q -p "$python_directory" -c conda-forge python=3.11 mypy=2.3 pytest=9.1 h2=4.4 \
+    httpx=0.28 types-pyyaml pydantic=2 urllib3=2 python-dateutil

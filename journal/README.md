@@ -93,6 +93,7 @@ The two `recovery-model-*.patch` files are separate changes to the C++ model of 
 | | [amend-call](amend-call.md) | How is a flight changed exactly once? |
 | | [hub-scheduling](hub-scheduling.md) | How do 200 orders share one hub? |
 | | [zone-sync](zone-sync.md) | How do closures follow a publisher's file? |
+| | [python-client](python-client.md) | What should a client in another language consist of? |
 | | [permits](permits.md) | Who may fly in a closure? |
 | | [daily-calls](daily-calls.md) | How are alternatives found, and flights that can wait filed? |
 | | [final-clearances](final-clearances.md) | Why can no withdrawal follow a clearance? |

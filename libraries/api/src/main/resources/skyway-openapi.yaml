@@ -52,10 +52,10 @@ paths:
           deprecated: true
           description: Ignored. A lookup by reference asks every partition.
           schema: {type: string}
-        - {name: active, in: query, schema: {const: true}}
+        - {name: active, in: query, schema: {type: boolean, description: Only true is valid.}}
         - {name: start, in: query, description: With end; only the admitted flights in that window., schema: {$ref: "#/components/schemas/Time"}}
         - {name: end, in: query, schema: {$ref: "#/components/schemas/Time"}}
-        - {name: retained, in: query, description: "Leaves out archived plans, instead of failing with 410.", schema: {const: true}}
+        - {name: retained, in: query, description: "Leaves out archived plans, instead of failing with 410.", schema: {type: boolean, description: Only true is valid.}}
         - {name: filed_from, in: query, schema: {$ref: "#/components/schemas/Time"}}
         - {name: filed_to, in: query, description: Exclusive., schema: {$ref: "#/components/schemas/Time"}}
         - {name: changes, in: query, description: Also lists the changes of the configuration., schema: {type: string, enum: ["true"]}}
@@ -339,8 +339,8 @@ paths:
         - $ref: "#/components/parameters/Consistency"
         - $ref: "#/components/parameters/After"
         - $ref: "#/components/parameters/Limit"
-        - {name: retained, in: query, description: "Leaves out archived plans, instead of failing with 410.", schema: {const: true}}
-        - {name: held, in: query, description: Omits the plans that were replaced before their time there., schema: {const: true}}
+        - {name: retained, in: query, description: "Leaves out archived plans, instead of failing with 410.", schema: {type: boolean, description: Only true is valid.}}
+        - {name: held, in: query, description: Omits the plans that were replaced before their time there., schema: {type: boolean, description: Only true is valid.}}
       requestBody: {$ref: "#/components/requestBodies/Area"}
       responses:
         "200": {$ref: "#/components/responses/Listing"}
@@ -633,7 +633,7 @@ components:
       name: resent
       in: query
       description: The flight was filed before a salvage, and may enter damaged zones.
-      schema: {enum: ["true"]}
+      schema: {type: string, enum: ["true"]}
     Session:
       name: Skyway-Session
       in: header
@@ -703,12 +703,11 @@ components:
       properties:
         operator: {$ref: "#/components/schemas/Label"}
         reference: {$ref: "#/components/schemas/Label"}
-        units: {type: integer, minimum: 1, maximum: 1000, default: 1}
+        units: {type: integer, minimum: 1, maximum: 1000, description: Absent means 1.}
         noise_db: {type: integer, minimum: 0, maximum: 120, description: Absent means the airspace's default_noise_db.}
         emergency:
           description: Exempts the plan from noise caps, capacity caps of 0, and freezes without binds_emergencies. Needs scope emergency.
           type: boolean
-          default: false
         exit: {$ref: "#/components/schemas/Exit"}
         aircraft_id: {type: string, maxLength: 128, description: A registration or serial number. Other operators do not see it.}
         contact: {type: string, maxLength: 128, description: Whom to call in an incident. Other operators do not see it.}
@@ -733,7 +732,6 @@ components:
         unless_started:
           description: Refuses the plan if a flight that it replaces has started.
           type: boolean
-          default: false
         unless_started_except:
           description: The ids in replaces to which unless_started does not apply.
           type: array
@@ -770,7 +768,6 @@ components:
           description: Makes this another plan than an excluded one with the same reference.
           type: integer
           minimum: 0
-          default: 0
         preemption_targets:
           description: The flights that "submit --preempt" replaces next if this plan is excluded. Not part of the id.
           type: array
@@ -924,7 +921,7 @@ components:
       properties:
         id: {type: string}
         original_id: {$ref: "#/components/schemas/OriginalId"}
-        saved: {const: false}
+        saved: {type: boolean, description: Always false.}
         status: {$ref: "#/components/schemas/Status"}
         active: {$ref: "#/components/schemas/Active"}
         current: {$ref: "#/components/schemas/Current"}
@@ -1022,7 +1019,7 @@ components:
         shift_seconds: {type: integer}
         release_after: {$ref: "#/components/schemas/Time"}
         reservations: {type: array, items: {$ref: "#/components/schemas/Reservation"}}
-        starts_in_air: {type: boolean, default: false, description: "The aircraft follows its present route until the new one begins, which has no take-off."}
+        starts_in_air: {type: boolean, description: "The aircraft follows its present route until the new one begins, which has no take-off."}
         exit: {$ref: "#/components/schemas/Exit"}
         reference: {$ref: "#/components/schemas/Label"}
         coordinates: {description: "As in FlightRequest, with the following fields."}
@@ -1036,7 +1033,7 @@ components:
         horizontal_margin_m: {type: number}
         vertical_margin_m: {type: number}
         time_margin_s: {type: number}
-        cover_version: {type: integer, default: 1}
+        cover_version: {type: integer, description: Absent means 1.}
     FlightRequest:
       type: object
       required: [plan]
@@ -1053,7 +1050,7 @@ components:
         horizontal_margin_m: {type: number}
         vertical_margin_m: {type: number}
         time_margin_s: {type: number}
-        cover_version: {type: integer, default: 1}
+        cover_version: {type: integer, description: Absent means 1.}
     FlightAnswer:
       type: object
       required: [plan, warnings, delay_seconds, take_off]
@@ -1493,7 +1490,7 @@ components:
       properties:
         center: {$ref: "#/components/schemas/GridCell"}
         cells: {type: array, items: {$ref: "#/components/schemas/GridCell"}}
-    HealthAnswer: {type: object, required: [status], properties: {status: {const: serving}}}
+    HealthAnswer: {type: object, required: [status], properties: {status: {type: string, enum: [serving]}}}
     LivenessAnswer: {type: object, required: [status], properties: {status: {type: string}}}
     ErrorAnswer:
       type: object

@@ -1,0 +1,204 @@
+"""The calls of an operator and of the authority."""
+
+import json
+import os
+import ssl
+import time
+from collections.abc import Callable, Sequence
+from datetime import datetime
+from typing import Any, Self, cast
+from urllib.parse import quote
+
+import httpx
+
+from . import schema
+from .errors import InactivePlanError, OutcomeUnknownError, SkywayError
+from .feed import Feed
+from .sender import RETRY_DELAY_SECONDS, RETRYABLE_CODES, Parameters, Request, RequestSender
+
+LATEST: Parameters = {"consistency": "latest"}
+
+
+class SkywayClient:
+    """A session with a cluster. It is thread-safe, and its reads reflect its acknowledged plans.
+
+    `endpoints` are URLs of nodes, nearest first. A `token` that is a function is called for each attempt.
+    `timeout_seconds` limits a call with all its attempts. Every failed call raises a SkywayError.
+    """
+
+    def __init__(
+        self,
+        endpoints: Sequence[str],
+        *,
+        token: str | Callable[[], str] | None = None,
+        ca_file: str | os.PathLike[str] | None = None,
+        timeout_seconds: float = 30,
+        attempt_timeout_seconds: float = 5,
+    ) -> None:
+        schemes = ("https://",) if token else ("https://", "http://")
+        if not endpoints or not all(endpoint.startswith(schemes) for endpoint in endpoints):
+            raise ValueError(f"endpoints is {endpoints!r}, expected a list of URLs with {' or '.join(schemes)}")
+        self._sender = RequestSender(
+            httpx.Client(verify=ssl.create_default_context(cafile=ca_file)),
+            [endpoint.rstrip("/") for endpoint in endpoints],
+            (lambda: token) if isinstance(token, str) and token else token or None,
+            timeout_seconds,
+            attempt_timeout_seconds,
+        )
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._sender.http.close()
+
+    def get_session(self) -> str:
+        return self._sender.session
+
+    def advance_session(self, session: str) -> None:
+        """Makes later calls reflect all that another client's `session` covers."""
+        self._sender.advance_session(session)
+
+    def submit_plan(self, plan: schema.Plan) -> schema.SubmitAnswer:
+        """Returns the verdict, or the status pending if the timeout ends first."""
+        answer: schema.SubmitAnswer = self._submit_request("/v1/plans", plan)
+        # A bare cancellation keeps its effect when it is replaced.
+        if plan.get("reservations") or plan.get("constraints"):
+            require_unreplaced(answer)
+        return answer
+
+    def amend_plan(self, plan_id: str, request: schema.AmendRequest) -> schema.SubmitAnswer:
+        """Changes exactly that version of a flight. To resend the request, keep its `as_of`."""
+        answer: schema.SubmitAnswer = self._submit_request(f"{get_plan_path(plan_id)}/amend", request)
+        require_unreplaced(answer)
+        return answer
+
+    def submit_flight(self, flight: schema.FlightRequest, max_delay_seconds: int | None = None) -> schema.FlightAnswer:
+        """Files coordinates or reservations, with `max_delay_seconds` at the shortest delay that fits."""
+        answer: schema.FlightAnswer = self._submit_request("/v1/flights", flight, max_delay_seconds)
+        require_unreplaced(answer["verdict"])
+        return answer
+
+    def submit_flights(
+        self, flights: Sequence[schema.FlightRequest], max_delay_seconds: int | None = None
+    ) -> list[schema.FlightAnswer | SkywayError]:
+        """Files up to 256 flights, and returns what `submit_flight` would return or raise for each."""
+        parameters = self._create_wait_parameters(max_delay_seconds)
+        answer = self._send_request("/v1/flights/batch", parameters, {"flights": list(flights)}, is_write=True)
+        for result in answer["results"]:
+            self.advance_session(result.get("verdict", {}).get("session", ""))
+        return [self._finish_flight(*pair, max_delay_seconds) for pair in zip(flights, answer["results"], strict=True)]
+
+    def close_area(self, plan: schema.Plan) -> schema.PlanAnswer:
+        """Files a plan with one freeze, or extends the equal one of an earlier call."""
+        as_of = self.read_service_time().isoformat()
+        answer: schema.PlanAnswer = self._send_request("/v1/closures", {"as_of": as_of}, plan, is_write=True)
+        self.advance_session(answer["session"])
+        return answer
+
+    def check_plan(self, plan: schema.Plan) -> schema.CheckAnswer:
+        """Returns the verdict that the plan would get now, and saves nothing."""
+        answer: schema.CheckAnswer = self._send_request("/v1/plans/check", LATEST, plan)
+        require_unreplaced(answer)
+        return answer
+
+    def find_alternatives(self, plan: schema.Plan, max_delay_seconds: int | None = None) -> schema.AlternativesAnswer:
+        parameters = {**LATEST, "max_delay_seconds": max_delay_seconds}
+        return cast(schema.AlternativesAnswer, self._send_request("/v1/plans/alternatives", parameters, plan))
+
+    def confirm_clearance(self, plan_id: str) -> schema.ClearanceAnswer:
+        """Take off only if `cleared` is true."""
+        return cast(schema.ClearanceAnswer, self._send_request(f"{get_plan_path(plan_id)}/clearance", {}))
+
+    def read_plan(self, plan_id: str) -> schema.PlanAnswer:
+        return cast(schema.PlanAnswer, self._send_request(get_plan_path(plan_id), LATEST))
+
+    def find_plans(self, operator: str, reference: str) -> list[schema.ListedPlan]:
+        """Returns every acknowledged plan with these labels, with its content."""
+        return self._read_pages("/v1/plans", {"operator": operator, "reference": reference, "include": "plan"})
+
+    def list_active_plans(self, area: schema.Area) -> list[schema.ListedPlan]:
+        return self._read_pages("/v1/active-plans", {}, area)
+
+    def read_occupancy(self, area: schema.Area) -> schema.OccupancyAnswer:
+        return cast(schema.OccupancyAnswer, self._send_request("/v1/occupancy", {}, area))
+
+    def read_service_time(self) -> datetime:
+        """Returns the time by which the cluster judges windows, whatever this machine's clock shows."""
+        return datetime.fromisoformat(self._send_request("/v1/recovery", {})["service_time"])
+
+    def read_json(self, path: str, parameters: Parameters | None = None, body: object = None) -> Any:
+        """Makes any other call that saves nothing: a GET, or a POST of `body`."""
+        if not path.startswith("/v1/") or "?" in path:
+            raise ValueError(f"path is {path!r}, expected a path under /v1/ without parameters")
+        return self._send_request(path, parameters or {}, body)
+
+    def open_feed(self, after: str | None = None) -> Feed:
+        """Opens the feed after a saved `Feed.after`, or else from now."""
+        return Feed(self._sender, after)
+
+    def _send_request(self, path: str, parameters: Parameters, body: object = None, is_write: bool = False) -> Any:
+        request = Request(path, parameters, None if body is None else json.dumps(body).encode(), is_write)
+        return self._sender.send_request(request, self._sender.create_deadline()).answer
+
+    def _create_wait_parameters(self, max_delay_seconds: int | None) -> Parameters:
+        """The node acknowledges within an attempt's timeout, even if the verdict is late."""
+        if max_delay_seconds is None:
+            return {"wait_ms": int(self._sender.attempt_timeout_seconds * 500)}
+        return {"max_delay_seconds": max_delay_seconds}
+
+    def _submit_request(self, path: str, body: object, max_delay_seconds: int | None = None) -> Any:
+        """Resends a pending plan. It is saved, so a later failure leaves it pending."""
+        request = Request(path, self._create_wait_parameters(max_delay_seconds), json.dumps(body).encode(), True)
+        deadline = self._sender.create_deadline()
+        answer = self._sender.send_request(request, deadline).answer
+        while True:
+            verdict = answer.get("verdict", answer)
+            self.advance_session(verdict["session"])
+            if verdict["status"] != "pending":
+                return answer
+            time.sleep(RETRY_DELAY_SECONDS)
+            try:
+                answer = self._sender.send_request(request, deadline).answer
+            except SkywayError as error:
+                if error.code == "history_lost":
+                    raise
+                return answer
+
+    def _finish_flight(
+        self, flight: schema.FlightRequest, result: Any, max_delay_seconds: int | None
+    ) -> schema.FlightAnswer | SkywayError:
+        """Resends a flight alone after a transient failure, which an earlier attempt of its batch may have saved."""
+        match result:
+            case {"error": {"code": code, "message": message}} if code not in RETRYABLE_CODES:
+                return SkywayError(code, message)
+            case {"verdict": verdict} if verdict["status"] != "pending":
+                return InactivePlanError(verdict) if "replaced_by" in verdict else result
+        try:
+            return self.submit_flight(flight, max_delay_seconds)
+        except (InactivePlanError, OutcomeUnknownError) as error:
+            return error
+        except SkywayError as error:
+            return OutcomeUnknownError(str(error))
+
+    def _read_pages(self, path: str, parameters: Parameters, body: object = None) -> list[schema.ListedPlan]:
+        plans: list[schema.ListedPlan] = []
+        after = None
+        while True:
+            page = self._send_request(path, {**parameters, **LATEST, "after": after}, body)
+            plans += page["plans"]
+            if not (after := page.get("next_after")):
+                return plans
+
+
+def get_plan_path(plan_id: str) -> str:
+    return "/v1/plans/" + quote(plan_id, safe="")
+
+
+def require_unreplaced(answer: schema.SubmitAnswer | schema.CheckAnswer) -> None:
+    """A replaced plan keeps the status admitted, which must not pass for a booking."""
+    if "replaced_by" in answer:
+        raise InactivePlanError(answer)

@@ -155,6 +155,9 @@ final class AttemptApplier {
       listener.onAppliedLate(attempt, plan);
     } else {
       listener.onApplied(plan);
+      directory.history.addIndexRecord(
+          IndexRecordCodec.finishRecord(
+              plan, directory.plans.getOperatorHash(attempt.handle), attempt.packedFootprint));
     }
     directory.attempts.setAttempt(attempt.handle, null);
     if (!attempt.targets.isEmpty() && plan.verdict().status() == Status.ADMITTED) {

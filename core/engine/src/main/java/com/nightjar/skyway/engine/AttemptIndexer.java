@@ -152,6 +152,7 @@ final class AttemptIndexer {
   private void addToIndex(TrackedAttempt attempt, TileFootprint footprint) {
     List<Area> areas = footprint.areas();
     quotas.addFootprint(attempt.handle, footprint);
+    attempt.packedFootprint = IndexRecordCodec.packFootprint(footprint);
     long guardCost = 0;
     for (int index = 0; index < areas.size(); index++) {
       if (areas.size() > PREFETCHED_AREA_COUNT && index % PREFETCHED_AREA_COUNT == 0) {

@@ -12,7 +12,7 @@ import org.agrona.collections.Long2LongHashMap;
 
 /**
  * A superset of what the deferred attempts without a vote may still read: the lower plans in their
- * tiles. Other threads may read it during a load.
+ * tiles.
  */
 final class DeferredDependencies {
   /** The highest position of such an attempt. All corridors of a network share one key. */
@@ -49,8 +49,8 @@ final class DeferredDependencies {
     return Math.max(changePosition, endPositionByTile.get(getKey(tile)));
   }
 
-  boolean containsPlan(long position, TileFootprint footprint) {
-    return streamTiles(footprint).anyMatch(tile -> position < getEndPosition(tile));
+  boolean containsPlan(long position, LongStream tiles) {
+    return tiles.anyMatch(tile -> position < getEndPosition(tile));
   }
 
   /** Returns whether an attempt lies in (startPosition, endPosition]. */
@@ -59,7 +59,7 @@ final class DeferredDependencies {
         && position <= endPosition;
   }
 
-  private static LongStream streamTiles(TileFootprint footprint) {
+  static LongStream streamTiles(TileFootprint footprint) {
     return LongStream.concat(
         footprint.areas().stream().mapToLong(Area::getTile),
         footprint.constraints().stream().mapToLong(TileConstraint::tile));

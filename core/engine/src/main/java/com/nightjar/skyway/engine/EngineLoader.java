@@ -1,28 +1,19 @@
 package com.nightjar.skyway.engine;
 
 import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.IndexLoader;
 import com.nightjar.skyway.model.PlanId;
-import com.nightjar.skyway.model.Replacement;
 import java.util.List;
-import java.util.function.BiFunction;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Gives an {@link Engine} the plans of its own store, or of a peer's. */
 public interface EngineLoader {
   /**
-   * Returns a function that decodes a stored plan and its replacement for {@link #startLoad}. Any
-   * thread may create one and use it, in parallel with the engine's thread.
-   */
-  BiFunction<DecidedPlan, @Nullable Replacement, PreparedPlan> createPlanPreparer();
-
-  /**
    * Starts to index the stored plans. Only the store's deferred attempts have been added before.
-   * Each loader takes every plan in position order, and may run on a thread of its own. A plan's
-   * {@code replaces} have no effect and the listener is not called. {@link #skipThrough} with the
-   * store's append position ends the load.
+   * The loader uses only this engine, and never its listener, so it may run on another thread.
+   * {@link #skipThrough} with the store's append position ends the load.
    */
-  List<Consumer<PreparedPlan>> startLoad();
+  IndexLoader startLoad();
 
   /**
    * Applies the next plans above the append position of a peer's history, and advances that

@@ -8,7 +8,6 @@ import java.util.List;
  *
  * @param indexBytes the memory that the index holds
  * @param freeBytes the part of {@code indexBytes} that later plans may reuse
- * @param spareBytes free memory beyond {@code indexBytes} that the threads of a load allocated
  * @param undecidedBytes the sum of {@link Attempt#getExcessBytes} over the undecided attempts that
  *     have a large indexed footprint, or that arrived while the indexing was behind
  * @param hyperedgeSizes the sizes of the cores of excluded plans, the plan included
@@ -22,7 +21,6 @@ public record EngineStatistics(
     long livePlanCount,
     long indexBytes,
     long freeBytes,
-    long spareBytes,
     long undecidedBytes,
     List<Long> hyperedgeSizes,
     List<Long> dependencyDepths) {}

@@ -84,14 +84,19 @@ final class OperatorQuotas {
   /** Counts an indexed footprint, also in {@link PlanTable#getEntryCount}. */
   void addFootprint(int handle, TileFootprint footprint) {
     long operatorHash = plans.getOperatorHash(handle);
-    plans.setEntryCount(handle, countEntries(footprint));
-    itemCountByOperator.addAndGet(operatorHash, plans.getEntryCount(handle));
+    addEntries(handle, countEntries(footprint));
     long[] zoneAmounts = listZoneAmounts(footprint);
     if (zoneAmounts.length > 0) {
       zoneAmountsByHandle.put(handle, zoneAmounts);
       Account account = accountsByOperator.computeIfAbsent(operatorHash, (long _) -> new Account());
       account.totalAmount += addAmounts(account.amountByZone, zoneAmounts, 1);
     }
+  }
+
+  /** Does all of {@link #addFootprint} unless the plan {@link #isLargePlan}. */
+  void addEntries(int handle, int entryCount) {
+    plans.setEntryCount(handle, entryCount);
+    itemCountByOperator.addAndGet(plans.getOperatorHash(handle), plans.getEntryCount(handle));
   }
 
   /** Undoes {@link #addFootprint}, unless that is not done or already undone. */
@@ -187,7 +192,7 @@ final class OperatorQuotas {
   }
 
   /** Tries an upper bound first, which reads no boxes. */
-  private static boolean isLargePlan(TileFootprint footprint) {
+  static boolean isLargePlan(TileFootprint footprint) {
     long maxTripleCount = 0;
     for (int index = 0; index < footprint.areas().size(); index++) {
       Area area = footprint.areas().get(index);

@@ -1,172 +1,38 @@
 package com.nightjar.skyway.engine;
 
-import com.nightjar.skyway.engine.index.Area;
 import com.nightjar.skyway.engine.index.FootprintBuilder;
+import com.nightjar.skyway.engine.index.PackedAreas;
 import com.nightjar.skyway.engine.index.PlanTable;
-import com.nightjar.skyway.engine.index.ReservationIndex;
+import com.nightjar.skyway.engine.index.StagedEntries;
 import com.nightjar.skyway.engine.index.TileConstraint;
 import com.nightjar.skyway.engine.index.TileFootprint;
+import com.nightjar.skyway.engine.index.WordArena;
 import com.nightjar.skyway.model.DecidedPlan;
-import com.nightjar.skyway.model.Replacement;
+import com.nightjar.skyway.model.EncodedPlan;
+import com.nightjar.skyway.model.IndexLoader;
+import com.nightjar.skyway.model.IndexRecords;
+import com.nightjar.skyway.model.PlanId;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.SequencedMap;
-import java.util.function.BiFunction;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
+import java.util.stream.LongStream;
 
-/**
- * Indexes stored plans in a new engine. One loader adds the rows, and each other loader the entries
- * of some periods. They share nothing that changes, so they can run in parallel.
- */
-final class PlanLoader {
-  private static final int PART_COUNT = 2;
-
-  /** A plan that has expired since the first deferred attempt, and that none needs. */
-  record EvictedPlan() implements PreparedPlan {}
-
-  /** Collects plans in batches. A new engine gives out consecutive handles. */
-  private abstract class BatchLoader implements Consumer<PreparedPlan> {
-    private List<StoredPlan> plans = new ArrayList<>();
-    private int firstHandle = directory.plans.getRowCount();
-
-    @Override
-    public void accept(PreparedPlan plan) {
-      if (plan instanceof StoredPlan stored) {
-        plans.add(stored);
-      }
-      if (plans.size() == StoredPlan.BATCH_SIZE) {
-        flushBatch();
-      }
-    }
-
-    void finishLoad() {
-      flushBatch();
-    }
-
-    private void flushBatch() {
-      loadBatch(plans, firstHandle);
-      firstHandle += plans.size();
-      // A store of a reference in a new list needs no memory fence.
-      plans = new ArrayList<>(StoredPlan.BATCH_SIZE);
-    }
-
-    abstract void loadBatch(List<StoredPlan> batch, int firstHandle);
-  }
-
-  private final class RowLoader extends BatchLoader {
-    @Override
-    void loadBatch(List<StoredPlan> batch, int firstHandle) {
-      directory.plans.prefetchIds(StoredPlan.listIds(batch));
-      for (StoredPlan plan : batch) {
-        int handle =
-            retention.addRow(
-                plan.id(), plan.operatorHash(), plan.position(), plan.latestEndSeconds());
-        directory.plans.setFlag(handle, PlanTable.Flag.DECIDED);
-        if (plan.isAdmitted()) {
-          directory.plans.setFlag(handle, PlanTable.Flag.ADMITTED);
-        }
-        if (directory.replacements.isUndecidedTarget(plan.id())) {
-          directory.plans.setFlag(handle, PlanTable.Flag.TARGETED);
-        }
-        directory.plans.setReplacementPosition(handle, plan.replacementPosition());
-        if (plan.footprint() == null) {
-          directory.plans.setFlag(handle, PlanTable.Flag.REMOVED);
-          if (plan.replacementPosition() != PlanTable.NOT_REPLACED) {
-            retention.raiseMinReadPosition(plan.replacementPosition());
-          }
-        } else {
-          addFootprint(handle, plan.footprint());
-          if (plan.replacementPosition() != PlanTable.NOT_REPLACED) {
-            retention.addRelease(handle, plan.replacementPosition());
-          }
-        }
-      }
-    }
-  }
-
-  private final class EntryLoader extends BatchLoader {
-    private final ReservationIndex index;
-    private final int part;
-    private final ArrayDeque<TrackedAttempt> remainingAttempts = new ArrayDeque<>(deferredAttempts);
-
-    EntryLoader(ReservationIndex index, int part) {
-      this.index = index;
-      this.part = part;
-    }
-
-    @Override
-    void loadBatch(List<StoredPlan> batch, int firstHandle) {
-      List<Area> ownAreas = new ArrayList<>(3 * batch.size());
-      int[] endIndexes = new int[batch.size()];
-      for (int planIndex = 0; planIndex < batch.size(); planIndex++) {
-        List<Area> areas = batch.get(planIndex).getAreas();
-        for (int areaIndex = 0; areaIndex < areas.size(); areaIndex++) {
-          if (isOwnArea(areas.get(areaIndex))) {
-            ownAreas.add(areas.get(areaIndex));
-          }
-        }
-        endIndexes[planIndex] = ownAreas.size();
-      }
-      index.prefetchAreas(ownAreas, Long.MAX_VALUE);
-      for (int areaIndex = 0, planIndex = 0; areaIndex < ownAreas.size(); areaIndex++) {
-        while (endIndexes[planIndex] == areaIndex) {
-          planIndex++;
-        }
-        addDeferredEntries(batch.get(planIndex).position());
-        index.addEntry(
-            ownAreas.get(areaIndex),
-            firstHandle + planIndex,
-            Objects.requireNonNull(batch.get(planIndex).footprint()));
-      }
-    }
-
-    /**
-     * Adds the deferred attempts below {@code endPosition}, which keeps buckets in position order.
-     */
-    void addDeferredEntries(long endPosition) {
-      while (AttemptQueues.getFirstPosition(remainingAttempts) < endPosition) {
-        TrackedAttempt attempt = remainingAttempts.removeFirst();
-        for (Area area : attempt.getFootprint().areas()) {
-          if (isOwnArea(area)) {
-            index.addEntry(area, attempt.handle, attempt.getFootprint());
-          }
-        }
-      }
-    }
-
-    @Override
-    void finishLoad() {
-      super.finishLoad();
-      addDeferredEntries(Long.MAX_VALUE);
-    }
-
-    private boolean isOwnArea(Area area) {
-      return Math.floorMod(area.getPeriod(), PART_COUNT) == part;
-    }
-  }
-
+/** Indexes stored plans in a new engine. */
+final class PlanLoader implements IndexLoader {
   private final ResourceIndex resources;
   private final PlanDirectory directory;
   private final OperatorQuotas quotas;
   private final FootprintBuilder footprints;
   private final Retention retention;
-  private final List<ReservationIndex> parts;
-  private final List<TrackedAttempt> deferredAttempts = new ArrayList<>();
+  private final StagedEntries entries;
   private final long firstDeferredPosition;
-  private final List<BatchLoader> loaders = new ArrayList<>();
 
-  /** Constraints are marked in buckets, so they are added after the merge. */
-  private final SequencedMap<Integer, List<TileConstraint>> constraintsByHandle =
-      new LinkedHashMap<>();
+  /** The deferred attempts whose entries are not staged yet. */
+  private final ArrayDeque<TrackedAttempt> remainingAttempts = new ArrayDeque<>();
 
   /** Creates a loader that defers the attempts in {@code queues}. */
   PlanLoader(
       ResourceIndex resources,
+      WordArena arena,
       PlanDirectory directory,
       OperatorQuotas quotas,
       FootprintBuilder footprints,
@@ -175,8 +41,9 @@ final class PlanLoader {
     this.resources = resources;
     this.directory = directory;
     this.quotas = quotas;
-    this.footprints = footprints;
+    this.footprints = footprints.copyBuilder();
     this.retention = retention;
+    entries = new StagedEntries(arena, resources.reservations);
     firstDeferredPosition = queues.unindexed.getFirstPosition();
     while (!queues.unindexed.isEmpty()) {
       TrackedAttempt attempt = queues.unindexed.removeFirst();
@@ -184,48 +51,120 @@ final class PlanLoader {
       attempt.footprint = footprints.buildFootprint(attempt.plan, attempt.handle);
       retention.retainForAttempt(attempt);
       if (!attempt.isInadmissible) {
-        deferredAttempts.add(attempt);
-        addFootprint(attempt.handle, attempt.getFootprint());
+        remainingAttempts.add(attempt);
       }
     }
-    parts = resources.reservations.splitIndex(PART_COUNT);
-    loaders.add(new RowLoader());
-    for (int part = 0; part < PART_COUNT; part++) {
-      loaders.add(new EntryLoader(parts.get(part), part));
+    directory.plans.startLoad();
+  }
+
+  @Override
+  public Function<DecidedPlan, long[]> createRecordBuilder() {
+    FootprintBuilder builder = footprints.copyBuilder();
+    return plan -> IndexRecordCodec.buildRecord(plan, builder);
+  }
+
+  @Override
+  public void addRecord(long[] words, int offset, long replacementPosition) {
+    long position = IndexRecords.getPosition(words, offset);
+    addDeferredAttempts(position);
+    boolean isReplaced = replacementPosition != IndexRecords.NOT_REPLACED;
+    boolean isReleased =
+        isReplaced
+            && (replacementPosition < firstDeferredPosition
+                || retention.isReleasable(position, replacementPosition));
+    // Only then can an attempt or a read find the plan active.
+    boolean needsFootprint = IndexRecordCodec.isAdmitted(words, offset) && !isReleased;
+    if (retention.isExpired(IndexRecords.getLatestEndSeconds(words, offset))
+        && !(needsFootprint && retention.isDependency(position, streamTiles(words, offset)))) {
+      return;
+    }
+    int handle = addRow(words, offset);
+    directory.plans.setReplacementPosition(handle, replacementPosition);
+    if (needsFootprint) {
+      addFootprint(handle, words, offset);
+      if (isReplaced) {
+        retention.addRelease(handle, replacementPosition);
+      }
+    } else {
+      directory.plans.setFlag(handle, PlanTable.Flag.REMOVED);
+      if (isReplaced) {
+        retention.raiseMinReadPosition(replacementPosition);
+      }
     }
   }
 
-  List<Consumer<PreparedPlan>> listLoaders() {
-    return List.copyOf(loaders);
-  }
-
-  BiFunction<DecidedPlan, @Nullable Replacement, PreparedPlan> createPlanPreparer() {
-    FootprintBuilder builder = footprints.copyBuilder();
-    return (plan, replacement) -> {
-      boolean isReleased =
-          replacement != null
-              && (replacement.position() < firstDeferredPosition
-                  || retention.isReleasable(plan.position(), replacement.position()));
-      StoredPlan stored = StoredPlan.preparePlan(plan, replacement, isReleased, builder);
-      return retention.isEvictable(stored) ? new EvictedPlan() : stored;
-    };
+  @Override
+  public void buildIndex() {
+    addDeferredAttempts(Long.MAX_VALUE);
+    directory.plans.finishLoad();
+    entries.buildBuckets();
   }
 
   void finishLoad(long appendPosition) {
-    loaders.forEach(BatchLoader::finishLoad);
-    resources.reservations.mergeIndexes(parts);
-    while (!constraintsByHandle.isEmpty()) {
-      // Each list is released at once, so that the heap never holds all constraints twice.
-      Map.Entry<Integer, List<TileConstraint>> entry = constraintsByHandle.pollFirstEntry();
-      resources.addConstraints(entry.getKey(), entry.getValue());
-    }
     retention.markLoaded(appendPosition, Math.min(appendPosition, firstDeferredPosition - 1));
+  }
+
+  private int addRow(long[] words, int offset) {
+    PlanId id = IndexRecords.getId(words, offset);
+    int handle =
+        retention.addRow(
+            id,
+            IndexRecordCodec.getOperatorHash(words, offset),
+            IndexRecords.getPosition(words, offset),
+            IndexRecords.getLatestEndSeconds(words, offset));
+    directory.plans.setFlag(handle, PlanTable.Flag.DECIDED);
+    if (IndexRecordCodec.isAdmitted(words, offset)) {
+      directory.plans.setFlag(handle, PlanTable.Flag.ADMITTED);
+    }
+    if (directory.replacements.isUndecidedTarget(id)) {
+      directory.plans.setFlag(handle, PlanTable.Flag.TARGETED);
+    }
+    return handle;
+  }
+
+  /** Adds the attempts below {@code endPosition}, which keeps the buckets in position order. */
+  private void addDeferredAttempts(long endPosition) {
+    while (AttemptQueues.getFirstPosition(remainingAttempts) < endPosition) {
+      TrackedAttempt attempt = remainingAttempts.removeFirst();
+      addFootprint(attempt.handle, attempt.getFootprint());
+    }
+  }
+
+  private void addFootprint(int handle, long[] words, int offset) {
+    if (IndexRecordCodec.findPlan(words, offset) instanceof EncodedPlan plan) {
+      addFootprint(handle, buildFootprint(plan, handle));
+      return;
+    }
+    quotas.addEntries(
+        handle,
+        entries.addAreas(
+            words,
+            offset + IndexRecordCodec.BODY_OFFSET,
+            IndexRecords.getEndOffset(words, offset),
+            handle,
+            IndexRecordCodec.getNoiseDb(words, offset),
+            IndexRecordCodec.getUnits(words, offset)));
   }
 
   private void addFootprint(int handle, TileFootprint footprint) {
     quotas.addFootprint(handle, footprint);
-    if (!footprint.constraints().isEmpty()) {
-      constraintsByHandle.put(handle, footprint.constraints());
+    long[] words = PackedAreas.packAreas(footprint.areas(), 0);
+    var _ =
+        entries.addAreas(words, 0, words.length, handle, footprint.noiseDb(), footprint.units());
+    for (TileConstraint constraint : footprint.constraints()) {
+      resources.addConstraint(constraint, footprint.constraints().size());
     }
+  }
+
+  private LongStream streamTiles(long[] words, int offset) {
+    return IndexRecordCodec.findPlan(words, offset) instanceof EncodedPlan plan
+        ? DeferredDependencies.streamTiles(buildFootprint(plan, PlanTable.NO_HANDLE))
+        : PackedAreas.streamTiles(
+            words, offset + IndexRecordCodec.BODY_OFFSET, IndexRecords.getEndOffset(words, offset));
+  }
+
+  private TileFootprint buildFootprint(EncodedPlan plan, int handle) {
+    footprints.recycleBuffer();
+    return footprints.buildFootprint(plan, handle);
   }
 }

@@ -9,7 +9,6 @@ import com.nightjar.skyway.engine.index.TileTable;
 import com.nightjar.skyway.engine.index.Tiles;
 import com.nightjar.skyway.engine.index.WordArena;
 import com.nightjar.skyway.model.Airspace;
-import java.util.List;
 
 /** The reservations and constraints by cell or corridor, and by time. */
 final class ResourceIndex {
@@ -41,13 +40,6 @@ final class ResourceIndex {
         .startArea(tile, band, period)
         .addResources(mask, layerMask, startSlot, endSlot)
         .buildArea();
-  }
-
-  /** Adds all constraints of a stored plan. */
-  void addConstraints(int handle, List<TileConstraint> constraints) {
-    for (TileConstraint constraint : constraints) {
-      addConstraint(constraint.withHandle(handle), constraints.size());
-    }
   }
 
   /** Adds one of the {@code constraintCount} tile constraints of a plan. */

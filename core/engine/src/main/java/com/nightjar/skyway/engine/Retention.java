@@ -10,6 +10,7 @@ import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Window;
 import java.util.function.IntPredicate;
+import java.util.stream.LongStream;
 import org.agrona.collections.LongArrayQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -97,14 +98,17 @@ final class Retention {
         && !dependencies.hasAttemptBetween(planPosition, replacementPosition);
   }
 
-  /** Returns whether a load can omit {@code plan}. Its threads call this in parallel. */
-  boolean isEvictable(StoredPlan plan) {
-    return plan.latestEndSeconds()
-            < getSeconds(releasablePosition)
-                - RETENTION_SECONDS
-                - resources.airspace.getConfig().slotSeconds()
-        && !(plan.footprint() instanceof TileFootprint footprint
-            && dependencies.containsPlan(plan.position(), footprint));
+  /** Returns whether a load can omit a plan with this end, unless it {@link #isDependency}. */
+  boolean isExpired(long latestEndSeconds) {
+    return latestEndSeconds
+        < getSeconds(releasablePosition)
+            - RETENTION_SECONDS
+            - resources.airspace.getConfig().slotSeconds();
+  }
+
+  /** Returns whether a deferred attempt may read the plan at {@code position} in {@code tiles}. */
+  boolean isDependency(long position, LongStream tiles) {
+    return dependencies.containsPlan(position, tiles);
   }
 
   /** Keeps the row of a deferred attempt, and the plans that its evaluation may still read. */

@@ -13,6 +13,7 @@ import com.nightjar.skyway.model.ConfigurationEdit;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.Evidence;
+import com.nightjar.skyway.model.IndexLoader;
 import com.nightjar.skyway.model.OccupancyEntry;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanHistory;
@@ -20,14 +21,10 @@ import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanIdentity;
 import com.nightjar.skyway.model.PlanState;
 import com.nightjar.skyway.model.Positions;
-import com.nightjar.skyway.model.Replacement;
 import com.nightjar.skyway.model.Verdict;
 import com.nightjar.skyway.model.Window;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.function.BiFunction;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -261,17 +258,12 @@ final class ShardEngine implements Engine {
   }
 
   @Override
-  public BiFunction<DecidedPlan, @Nullable Replacement, PreparedPlan> createPlanPreparer() {
-    return Objects.requireNonNull(loader, "startLoad was not called").createPlanPreparer();
-  }
-
-  @Override
-  public List<Consumer<PreparedPlan>> startLoad() {
+  public IndexLoader startLoad() {
     if (loader != null || positions.indexedPosition != Positions.ORIGIN) {
       throw new IllegalStateException("startLoad was called twice, or after the first step");
     }
-    loader = new PlanLoader(resources, directory, quotas, footprints, queues, retention);
-    return loader.listLoaders();
+    loader = new PlanLoader(resources, arena, directory, quotas, footprints, queues, retention);
+    return loader;
   }
 
   @Override
@@ -382,10 +374,7 @@ final class ShardEngine implements Engine {
   @Override
   public EngineStatistics getStatistics() {
     return statistics.createStatistics(
-        directory.plans.getRowCount(),
-        getByteCount(),
-        getFreeByteCount(),
-        arena.getSpareByteCount());
+        directory.plans.getRowCount(), getByteCount(), getFreeByteCount());
   }
 
   private long getByteCount() {

@@ -42,8 +42,7 @@ final class StatisticsRecorder {
     }
   }
 
-  EngineStatistics createStatistics(
-      int rowCount, long byteCount, long freeByteCount, long spareByteCount) {
+  EngineStatistics createStatistics(int rowCount, long byteCount, long freeByteCount) {
     return new EngineStatistics(
         pathCounts[Evidence.Path.CERTIFIED.ordinal()] + pathCounts[Evidence.Path.GUARDED.ordinal()],
         pathCounts[Evidence.Path.INADMISSIBLE.ordinal()],
@@ -52,7 +51,6 @@ final class StatisticsRecorder {
         rowCount,
         byteCount,
         freeByteCount,
-        spareByteCount,
         undecidedBytes,
         copyHistogram(hyperedgeSizes),
         copyHistogram(dependencyDepths));

@@ -89,6 +89,9 @@ final class TrackedAttempt implements Attempt, Comparable<TrackedAttempt> {
   /** It exists from the indexing until the attempt has a vote. */
   @Nullable TileFootprint footprint;
 
+  /** The result of {@link IndexRecordCodec#packFootprint}, from the indexing on. */
+  long @Nullable [] packedFootprint;
+
   /** One bit for each rule whose guard failed or was not evaluated during indexing. */
   int candidateRuleMask;
 
@@ -249,6 +252,7 @@ final class TrackedAttempt implements Attempt, Comparable<TrackedAttempt> {
     return plan.id().hashLow()
         + content[content.length / 2]
         + content[content.length - 1]
+        + (packedFootprint == null ? 0 : packedFootprint[packedFootprint.length / 2])
         + (decidedPlan == null ? 0 : decidedPlan.evidence().frontier());
   }
 

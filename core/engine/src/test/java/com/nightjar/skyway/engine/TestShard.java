@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.nightjar.skyway.engine.certificate.ClassCertificates;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.Evidence;
+import com.nightjar.skyway.model.IndexLoader;
+import com.nightjar.skyway.model.IndexRecords;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanHistory;
 import com.nightjar.skyway.model.PlanId;
@@ -20,13 +22,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
 /** An engine with an in-memory history and a record of its outputs. */
 class TestShard implements EngineListener, PlanHistory {
   final EngineConfig config;
   final TreeMap<Long, DecidedPlan> appliedPlans = new TreeMap<>();
+  final Map<Long, long[]> recordByPosition = new TreeMap<>();
   final Map<Attempt, DecidedPlan> decisions = new HashMap<>();
   final Map<Attempt, Verdict> votes = new HashMap<>();
   final Set<Attempt> inadmissibleAttempts = new HashSet<>();
@@ -40,6 +42,7 @@ class TestShard implements EngineListener, PlanHistory {
 
   private final ClassCertificates certificates;
   private final int sliceCost;
+
   private final Map<PlanId, DecidedPlan> planById = new HashMap<>();
   private final Map<PlanId, Replacement> replacementByTarget = new HashMap<>();
 
@@ -70,14 +73,17 @@ class TestShard implements EngineListener, PlanHistory {
     if (releasesEarly) {
       engine.allowReleaseThrough(appendPosition);
     }
-    List<Consumer<PreparedPlan>> loaders = engine.startLoad();
+    IndexLoader loader = engine.startLoad();
     for (DecidedPlan plan : appliedPlans.values()) {
       if (PlanCodec.decodeHeader(plan.plan().content()).latestEndSeconds() >= minEndSeconds) {
-        PreparedPlan prepared =
-            engine.createPlanPreparer().apply(plan, findReplacement(plan.getId()));
-        loaders.forEach(loader -> loader.accept(prepared));
+        long[] words = loader.createRecordBuilder().apply(plan);
+        assertThat(recordByPosition.getOrDefault(plan.position(), words)).isEqualTo(words);
+        Replacement replacement = findReplacement(plan.getId());
+        loader.addRecord(
+            words, 0, replacement == null ? IndexRecords.NOT_REPLACED : replacement.position());
       }
     }
+    loader.buildIndex();
     engine.skipThrough(appendPosition);
     assertThat(engine.getAppliedPosition()).isGreaterThanOrEqualTo(through);
     loadedPosition = engine.getAppliedPosition();
@@ -131,6 +137,11 @@ class TestShard implements EngineListener, PlanHistory {
         replacementByTarget.put(target, new Replacement(plan.getId(), plan.position()));
       }
     }
+  }
+
+  @Override
+  public void addIndexRecord(long[] words) {
+    recordByPosition.put(IndexRecords.getPosition(words, 0), words);
   }
 
   @Override

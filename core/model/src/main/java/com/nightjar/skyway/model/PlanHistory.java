@@ -17,4 +17,9 @@ public interface PlanHistory {
 
   /** Tells where a plan is that the last applied plan replaces. It only saves a lookup. */
   default void addPositionHint(PlanId target, long position) {}
+
+  /**
+   * Offers the {@link IndexRecords} of the last plan that was applied in order, for a later load.
+   */
+  default void addIndexRecord(long[] words) {}
 }

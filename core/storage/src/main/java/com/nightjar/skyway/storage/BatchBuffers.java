@@ -24,6 +24,8 @@ final class BatchBuffers {
    */
   final LongArrayList signatures = new LongArrayList();
 
+  final RecordBuffer indexRecords = new RecordBuffer();
+
   private final List<byte[]> pages = new ArrayList<>(List.of(new byte[MIN_PAGE_BYTES]));
   private int pageIndex;
   private int pageOffset;
@@ -49,6 +51,7 @@ final class BatchBuffers {
     pageOffset = 0;
     blockIndexes.clearTable();
     signatures.clear();
+    indexRecords.clearBuffer();
     replacements.clearTable();
   }
 }

@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Appends {@link PlanBlock}s and their {@link BlockDescriptor}s. One thread uses it at a time. */
@@ -22,6 +23,7 @@ final class BlockWriter implements Closeable {
   private final ByteBuffer descriptors =
       ByteBuffer.allocateDirect((CHUNK_BYTES / PlanBatch.BLOCK_BYTES + 1) * BlockDescriptor.BYTES);
   private ByteBuffer chunk = ByteBuffer.allocateDirect(CHUNK_BYTES + 2 * PlanBatch.BLOCK_BYTES);
+  private final List<BlockDescriptor> batchDescriptors = new ArrayList<>();
   private long blockCount;
   private long dataByteCount;
   private long maxEndSeconds;
@@ -43,6 +45,7 @@ final class BlockWriter implements Closeable {
   /** Writes {@code batch} durably, and returns the checkpoint that includes it. */
   Checkpoint writeBatch(PlanBatch batch, long through) throws IOException {
     List<PlanBatch.Block> blocks = batch.getBlocks();
+    batchDescriptors.clear();
     for (int index = 0; index < blocks.size(); index++) {
       addBlock(blocks.get(index));
       if (chunk.position() >= CHUNK_BYTES || index == blocks.size() - 1) {
@@ -54,6 +57,11 @@ final class BlockWriter implements Closeable {
     }
     return new Checkpoint(
         through, blockCount, dataByteCount, maxEndSeconds, batch.getSummary(through));
+  }
+
+  /** Returns the descriptors of the last batch. */
+  List<BlockDescriptor> getBatchDescriptors() {
+    return batchDescriptors;
   }
 
   @Override
@@ -81,14 +89,15 @@ final class BlockWriter implements Closeable {
     int startOffset = chunk.position();
     block.plans().writeTo(chunk);
     maxEndSeconds = Math.max(maxEndSeconds, block.latestEndSeconds());
-    new BlockDescriptor(
+    batchDescriptors.add(
+        new BlockDescriptor(
             block.lastPosition(),
             maxEndSeconds,
             block.latestEndSeconds(),
             dataByteCount + startOffset,
             byteCount,
-            DurableFiles.computeChecksum(chunk, startOffset, byteCount))
-        .writeTo(descriptors);
+            DurableFiles.computeChecksum(chunk, startOffset, byteCount)));
+    batchDescriptors.getLast().writeTo(descriptors);
   }
 
   private void writeChunk() throws IOException {

@@ -2,8 +2,11 @@ package com.nightjar.skyway.storage;
 
 import com.nightjar.skyway.model.ArchivedRange;
 import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.IndexLoader;
+import com.nightjar.skyway.model.IndexRecords;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanRecord;
+import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Replacement;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.StateSummary;
@@ -17,11 +20,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +56,7 @@ public final class DiskPlanStore implements PlanStore, Closeable {
   private final IdIndex ids;
   private final BlockWriter blockWriter;
   private final BlockReader blocks;
+  private final IndexImage image;
   private final BackgroundWorker worker;
   private final Consumer<IOException> failureHandler;
   private final SpaceReclaimer reclaimer;
@@ -107,6 +110,7 @@ public final class DiskPlanStore implements PlanStore, Closeable {
     base = index.readBase();
     durableBase = base;
     this.blocks = new BlockReader(directory, () -> base.range());
+    image = new IndexImage(directory);
     this.stubs = stubs;
     durableStubFlushCount = index.readStubFlushCount();
     reclaimer =
@@ -346,39 +350,36 @@ public final class DiskPlanStore implements PlanStore, Closeable {
   }
 
   @Override
-  public <T> void scanLivePlans(
-      long minEndSeconds,
-      Supplier<BiFunction<DecidedPlan, @Nullable Replacement, T>> createMapper,
-      List<Consumer<T>> visitors) {
-    latePlans.scanLivePlans(
-        this, base.range(), this::scanOrderedLivePlans, minEndSeconds, createMapper, visitors);
+  public void addIndexRecord(long[] words) {
+    orderedPlans.getOpenBatch().getIndexRecords().addRecord(words);
   }
 
-  private <T> void scanOrderedLivePlans(
-      long minEndSeconds,
-      Supplier<BiFunction<DecidedPlan, @Nullable Replacement, T>> createMapper,
-      List<Consumer<T>> visitors) {
-    // The scan threads may read the batches, because nothing changes them before this call returns.
-    Supplier<BiFunction<DecidedPlan, @Nullable Replacement, T>> createMergingMapper =
-        () -> {
-          BiFunction<DecidedPlan, @Nullable Replacement, T> mapper = createMapper.get();
-          return (plan, replacement) ->
-              mapper.apply(
-                  plan,
-                  replacement != null
-                      ? replacement
-                      : findRecentReplacement(plan.getId(), plan.position()));
-        };
-    try {
-      new LivePlanScanner<>(blocks, index, base.range(), minEndSeconds, createMergingMapper)
-          .scanPlans(visitors);
+  @Override
+  public void loadIndex(long minEndSeconds, IndexLoader loader) {
+    // The store thread then leaves the image alone.
+    completeCheckpoint(true);
+    PlanBatch batch = orderedPlans.getOpenBatch();
+    boolean hasRecentPlan = batch.getPlanCount() > 0 || latePlans.hasRecentPlan();
+    try (PlanIndex.ReplacementCursor cursor = index.new ReplacementCursor()) {
+      RecordMerger merger =
+          new RecordMerger(
+              latePlans,
+              base.range(),
+              minEndSeconds,
+              (words, offset) -> {
+                long position = IndexRecords.getPosition(words, offset);
+                Replacement replacement = cursor.findReplacement(position);
+                return RecordMerger.getPosition(
+                    replacement == null && hasRecentPlan
+                        ? findRecentReplacement(IndexRecords.getId(words, offset), position)
+                        : replacement);
+              },
+              loader);
+      new LivePlanScanner(blocks, image, base.range(), minEndSeconds, loader, merger).scanBlocks();
+      batch.scanLivePlans(minEndSeconds, merger::addPlan);
+      merger.finishLoad();
     } catch (CorruptDataException exception) {
       throw markers.recordCorruption(exception);
-    }
-    BiFunction<DecidedPlan, @Nullable Replacement, T> mapper = createMergingMapper.get();
-    Consumer<T> visitor = visitors.stream().reduce(Consumer::andThen).orElseThrow();
-    for (PlanBatch batch : orderedPlans.listBatches()) {
-      batch.scanLivePlans(minEndSeconds, plan -> visitor.accept(mapper.apply(plan, null)));
     }
   }
 
@@ -483,6 +484,7 @@ public final class DiskPlanStore implements PlanStore, Closeable {
         stubs;
         blocks;
         blockWriter;
+        image;
         reclaimer;
         worker) {
       completeCheckpoint(true);
@@ -572,6 +574,12 @@ public final class DiskPlanStore implements PlanStore, Closeable {
     durableThrough = DeferredAttemptSet.getCompletePosition(attempts, batchThrough);
     durableAppendPosition = batchThrough;
     reclaimer.requestRange(durableBase.range());
+    List<BlockDescriptor> descriptors = blockWriter.getBatchDescriptors();
+    image.appendBatch(batch, checkpoint.blockCount() - descriptors.size(), descriptors);
+    image.deleteOldFiles(
+        TimeUnit.MICROSECONDS.toSeconds(Positions.getMicros(durableThrough))
+            - ArchivedRange.MIN_AGE_SECONDS,
+        durableBase.range());
     return checkpoint;
   }
 

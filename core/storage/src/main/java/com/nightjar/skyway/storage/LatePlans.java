@@ -1,9 +1,7 @@
 package com.nightjar.skyway.storage;
 
-import com.nightjar.skyway.model.ArchivedRange;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.PlanCodec;
-import com.nightjar.skyway.model.PlanHistory;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Replacement;
@@ -17,10 +15,8 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,14 +27,6 @@ final class LatePlans {
   /** Lists the lowest late plans in (after, through] that a checkpoint has stored. */
   interface StoredPlans {
     List<DecidedPlan> listLatePlans(long after, long through, int limit);
-  }
-
-  /** A store's {@link PlanStore#scanLivePlans} without its late plans. */
-  interface LiveScan {
-    <T> void scanPlans(
-        long minEndSeconds,
-        Supplier<BiFunction<DecidedPlan, @Nullable Replacement, T>> createMapper,
-        List<Consumer<T>> visitors);
   }
 
   /** The positions of about a second have one summary. The mask is part of the stored format. */
@@ -99,6 +87,10 @@ final class LatePlans {
     }
   }
 
+  boolean hasRecentPlan() {
+    return !recentPlans.isEmpty();
+  }
+
   @Nullable DecidedPlan findRecentPlan(PlanId id) {
     return recentPlansById.get(id);
   }
@@ -140,56 +132,6 @@ final class LatePlans {
     ArrayDeque<DecidedPlan> plans =
         new ArrayDeque<>(recentPlans.subMap(after, false, Math.max(after, through), true).values());
     new MergingScan(plans, _ -> new ArrayDeque<>(), visitor).runScan(indexScan);
-  }
-
-  /** Implements {@link PlanStore#scanLivePlans} for {@code history}. */
-  <T> void scanLivePlans(
-      PlanHistory history,
-      ArchivedRange removedRange,
-      LiveScan orderedScan,
-      long minEndSeconds,
-      Supplier<BiFunction<DecidedPlan, @Nullable Replacement, T>> createMapper,
-      List<Consumer<T>> visitors) {
-    Supplier<BiFunction<DecidedPlan, @Nullable Replacement, MappedPlan<T>>> createPositionMapper =
-        () -> {
-          BiFunction<DecidedPlan, @Nullable Replacement, T> mapper = createMapper.get();
-          return (plan, replacement) ->
-              new MappedPlan<>(plan.position(), mapper.apply(plan, replacement));
-        };
-    BiFunction<DecidedPlan, @Nullable Replacement, MappedPlan<T>> mapper =
-        createPositionMapper.get();
-    List<MappedPlan<T>> livePlans = new ArrayList<>();
-    scanPlans(
-        Positions.ORIGIN,
-        Long.MAX_VALUE,
-        _ -> {},
-        plan ->
-            PlanCodec.decodeLatestEndSeconds(plan.plan().content()) < minEndSeconds
-                || removedRange.isRemoved(plan.position())
-                || livePlans.add(mapper.apply(plan, history.findReplacement(plan.getId()))));
-    List<MergingVisitor<T>> mergingVisitors =
-        visitors.stream()
-            .map(visitor -> new MergingVisitor<>(new ArrayDeque<>(livePlans), visitor))
-            .toList();
-    orderedScan.scanPlans(minEndSeconds, createPositionMapper, List.copyOf(mergingVisitors));
-    mergingVisitors.forEach(visitor -> visitor.visitLatePlans(Long.MAX_VALUE));
-  }
-
-  private record MappedPlan<T>(long position, T value) {}
-
-  private record MergingVisitor<T>(ArrayDeque<MappedPlan<T>> latePlans, Consumer<T> visitor)
-      implements Consumer<MappedPlan<T>> {
-    @Override
-    public void accept(MappedPlan<T> plan) {
-      visitLatePlans(plan.position());
-      visitor.accept(plan.value());
-    }
-
-    void visitLatePlans(long endPosition) {
-      while (!latePlans.isEmpty() && latePlans.getFirst().position() < endPosition) {
-        visitor.accept(latePlans.removeFirst().value());
-      }
-    }
   }
 
   /**

@@ -2,111 +2,159 @@ package com.nightjar.skyway.storage;
 
 import com.nightjar.skyway.model.ArchivedRange;
 import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.IndexLoader;
+import com.nightjar.skyway.model.IndexRecords;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.Positions;
-import com.nightjar.skyway.model.Replacement;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.function.BiFunction;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.Future;
+import java.util.function.Function;
 
-/** Delivers the live plans of a checkpoint in order, while other threads read and decode ahead. */
-final class LivePlanScanner<T> {
-  private static final int BYTES_PER_TASK = 256 << 10;
+/**
+ * Delivers the {@link IndexRecords} of a checkpoint's blocks in order. Where the image has none,
+ * other threads compute them ahead, and they are added to it.
+ */
+final class LivePlanScanner {
   private static final int THREAD_COUNT = 3;
   private static final int MAX_PENDING_TASK_COUNT = 2 * THREAD_COUNT;
 
   private final BlockReader blocks;
-  private final PlanIndex index;
+  private final IndexImage image;
   private final ArchivedRange removedRange;
   private final long minEndSeconds;
-  private final Supplier<BiFunction<DecidedPlan, @Nullable Replacement, T>> createMapper;
+  private final IndexLoader loader;
+  private final RecordMerger merger;
+  private long nextBlock;
 
   LivePlanScanner(
       BlockReader blocks,
-      PlanIndex index,
+      IndexImage image,
       ArchivedRange removedRange,
       long minEndSeconds,
-      Supplier<BiFunction<DecidedPlan, @Nullable Replacement, T>> createMapper) {
+      IndexLoader loader,
+      RecordMerger merger) {
     this.blocks = blocks;
-    this.index = index;
+    this.image = image;
     this.removedRange = removedRange;
     this.minEndSeconds = minEndSeconds;
-    this.createMapper = createMapper;
+    this.loader = loader;
+    this.merger = merger;
   }
 
-  void scanPlans(List<Consumer<T>> visitors) {
-    long blockCount = blocks.getBlockCount();
-    long blockIndex = blocks.findFirstLiveIndex(minEndSeconds);
-    Deque<CompletableFuture<List<T>>> readTasks = new ArrayDeque<>();
-    Deque<CompletableFuture<Void>> visitTasks = new ArrayDeque<>();
-    // By visitor, its last task, which its next one follows.
-    List<CompletableFuture<Void>> lastTasks =
-        new ArrayList<>(
-            Collections.nCopies(visitors.size(), CompletableFuture.completedFuture(null)));
-    try (ExecutorService readers = createThreads(THREAD_COUNT, "store-scan-");
-        ExecutorService loaders = createThreads(visitors.size(), "store-load-")) {
-      while (blockIndex < blockCount || !readTasks.isEmpty() || !visitTasks.isEmpty()) {
-        if (blockIndex < blockCount && readTasks.size() < MAX_PENDING_TASK_COUNT) {
-          List<BlockDescriptor> descriptors = new ArrayList<>();
-          for (long byteCount = 0; blockIndex < blockCount && byteCount < BYTES_PER_TASK; ) {
-            BlockDescriptor descriptor = blocks.readDescriptor(blockIndex++);
-            if (descriptor.latestEndSeconds() >= minEndSeconds) {
-              descriptors.add(descriptor);
-              byteCount += descriptor.byteCount();
-            }
-          }
-          readTasks.add(CompletableFuture.supplyAsync(() -> readLivePlans(descriptors), readers));
-        } else if (!readTasks.isEmpty() && visitTasks.size() < MAX_PENDING_TASK_COUNT) {
-          List<T> plans = BackgroundWorker.awaitResult(readTasks.remove());
-          for (int index = 1; index < visitors.size(); index++) {
-            Consumer<T> visitor = visitors.get(index);
-            lastTasks.set(
-                index, lastTasks.get(index).thenRunAsync(() -> plans.forEach(visitor), loaders));
-            visitTasks.add(lastTasks.get(index));
-          }
-          plans.forEach(visitors.getFirst());
-        } else {
-          BackgroundWorker.awaitResult(visitTasks.remove());
+  void scanBlocks() {
+    if (blocks.getBlockCount() > 0) {
+      // The image would hide a block file that is unreadable as a whole.
+      var _ = blocks.readBlock(blocks.getBlockCount() - 1);
+    }
+    try (ExecutorService readers =
+        Executors.newFixedThreadPool(
+            THREAD_COUNT, Thread.ofPlatform().name("store-scan-", 0).daemon().factory())) {
+      image.readChunks(chunk -> {
+        if (!isCurrent(chunk)) {
+          return false;
+        }
+        computeChunks(chunk.firstBlock(), readers);
+        visitChunk(chunk);
+        return true;
+      });
+      computeChunks(blocks.getBlockCount(), readers);
+    }
+  }
+
+  private boolean isCurrent(ImageChunk chunk) {
+    if (chunk.firstBlock() < nextBlock
+        || chunk.endBlock() > blocks.getBlockCount()
+        || chunk.minEndSeconds() > minEndSeconds) {
+      return false;
+    }
+    long blockHash = 0;
+    for (long index = chunk.firstBlock(); index < chunk.endBlock(); index++) {
+      blockHash = ImageChunk.addToHash(blockHash, blocks.readDescriptor(index));
+    }
+    return blockHash == chunk.blockHash();
+  }
+
+  private void visitChunk(ImageChunk chunk) {
+    for (int offset = chunk.startOffset();
+        offset < chunk.endOffset();
+        offset = IndexRecords.getEndOffset(chunk.words(), offset)) {
+      merger.addRecord(chunk.words(), offset);
+    }
+    nextBlock = chunk.endBlock();
+  }
+
+  /** Visits the blocks from {@link #nextBlock} to {@code endBlock}. */
+  private void computeChunks(long endBlock, ExecutorService readers) {
+    long blockIndex =
+        nextBlock == endBlock
+            ? endBlock
+            : Math.max(nextBlock, blocks.findFirstLiveIndex(minEndSeconds));
+    Deque<Future<ImageChunk>> tasks = new ArrayDeque<>();
+    while (blockIndex < endBlock || !tasks.isEmpty()) {
+      if (blockIndex < endBlock && tasks.size() < MAX_PENDING_TASK_COUNT) {
+        blockIndex = startTask(blockIndex, endBlock, readers, tasks);
+        continue;
+      }
+      try {
+        ImageChunk chunk = BackgroundWorker.awaitResult(tasks.remove());
+        visitChunk(chunk);
+        image.appendChunk(chunk);
+      } catch (IOException exception) {
+        throw new UncheckedIOException(exception);
+      }
+    }
+  }
+
+  /** Returns the block that follows those of the new task. */
+  private long startTask(
+      long firstBlock, long limitBlock, ExecutorService readers, Deque<Future<ImageChunk>> tasks) {
+    List<BlockDescriptor> descriptors = new ArrayList<>();
+    long blockIndex = firstBlock;
+    long hash = 0;
+    for (long byteCount = 0; blockIndex < limitBlock && byteCount < ImageChunk.BLOCK_BYTES; ) {
+      BlockDescriptor descriptor = blocks.readDescriptor(blockIndex++);
+      hash = ImageChunk.addToHash(hash, descriptor);
+      if (descriptor.latestEndSeconds() >= minEndSeconds) {
+        descriptors.add(descriptor);
+        byteCount += descriptor.byteCount();
+      }
+    }
+    long endBlock = blockIndex;
+    long blockHash = hash;
+    tasks.add(
+        readers.submit(() -> {
+          RecordBuffer records = computeRecords(descriptors);
+          return new ImageChunk(
+              firstBlock,
+              endBlock,
+              blockHash,
+              minEndSeconds,
+              records.getWords(),
+              0,
+              records.getSize());
+        }));
+    return endBlock;
+  }
+
+  private RecordBuffer computeRecords(List<BlockDescriptor> descriptors) {
+    RecordBuffer records = new RecordBuffer();
+    Function<DecidedPlan, long[]> builder = loader.createRecordBuilder();
+    for (BlockDescriptor descriptor : descriptors) {
+      for (DecidedPlan plan :
+          blocks.readBlock(descriptor).listPlans(Positions.ORIGIN, Long.MAX_VALUE)) {
+        if (!removedRange.isRemoved(plan.position())
+            && PlanCodec.decodeLatestEndSeconds(plan.plan().content()) >= minEndSeconds) {
+          records.addRecord(builder.apply(plan));
         }
       }
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
     }
-  }
-
-  private static ExecutorService createThreads(int count, String namePrefix) {
-    return Executors.newFixedThreadPool(
-        count, Thread.ofPlatform().name(namePrefix, 0).daemon().factory());
-  }
-
-  private List<T> readLivePlans(List<BlockDescriptor> descriptors) {
-    List<DecidedPlan> plans = new ArrayList<>();
-    for (BlockDescriptor descriptor : descriptors) {
-      blocks.readBlock(descriptor).scanPlans(Positions.ORIGIN, Long.MAX_VALUE, plans::add);
-    }
-    plans.removeIf(plan ->
-        removedRange.isRemoved(plan.position())
-            || PlanCodec.decodeLatestEndSeconds(plan.plan().content()) < minEndSeconds);
-    if (plans.isEmpty()) {
-      return List.of();
-    }
-    Map<Long, Replacement> replacementByPosition =
-        index.findReplacements(plans.stream().mapToLong(DecidedPlan::position).toArray());
-    BiFunction<DecidedPlan, @Nullable Replacement, T> mapper = createMapper.get();
-    return plans.stream()
-        .map(plan -> mapper.apply(plan, replacementByPosition.get(plan.position())))
-        .toList();
+    return records;
   }
 }

@@ -2,6 +2,8 @@ package com.nightjar.skyway.storage;
 
 import com.nightjar.skyway.model.ArchivedRange;
 import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.IndexLoader;
+import com.nightjar.skyway.model.IndexRecords;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanRecord;
 import com.nightjar.skyway.model.Positions;
@@ -13,10 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.BiFunction;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +28,7 @@ public final class MemoryPlanStore implements PlanStore {
   private final PlanBatch plans;
   private final LatePlans latePlans;
   private final NavigableMap<Long, PlanRecord> stubByPosition = new TreeMap<>();
+  private final NavigableMap<Long, long[]> recordByPosition = new TreeMap<>();
   private final FilingTimes filingTimes = new FilingTimes();
   private final DeferredAttemptSet deferredAttempts = new DeferredAttemptSet();
   private List<DeferredAttempt> requestedAttempts = List.of();
@@ -66,6 +66,7 @@ public final class MemoryPlanStore implements PlanStore {
     MemoryPlanStore copy = new MemoryPlanStore(shardMap, shard);
     copy.setBase(durableBase);
     copy.stubByPosition.putAll(stubByPosition.headMap(durableAppendPosition, true));
+    copy.recordByPosition.putAll(recordByPosition.headMap(durableAppendPosition, true));
     copy.divergence = divergence;
     copy.replacementPosition = replacementPosition;
     scanAppendedPlans(
@@ -163,27 +164,30 @@ public final class MemoryPlanStore implements PlanStore {
   }
 
   @Override
-  public <T> void scanLivePlans(
-      long minEndSeconds,
-      Supplier<BiFunction<DecidedPlan, @Nullable Replacement, T>> createMapper,
-      List<Consumer<T>> visitors) {
-    latePlans.scanLivePlans(
-        this, base.range(), this::scanOrderedLivePlans, minEndSeconds, createMapper, visitors);
+  public void addIndexRecord(long[] words) {
+    recordByPosition.put(IndexRecords.getPosition(words, 0), words);
   }
 
-  private <T> void scanOrderedLivePlans(
-      long minEndSeconds,
-      Supplier<BiFunction<DecidedPlan, @Nullable Replacement, T>> createMapper,
-      List<Consumer<T>> visitors) {
-    Consumer<T> visitor = visitors.stream().reduce(Consumer::andThen).orElseThrow();
-    BiFunction<DecidedPlan, @Nullable Replacement, T> mapper = createMapper.get();
+  @Override
+  public void loadIndex(long minEndSeconds, IndexLoader loader) {
+    RecordMerger merger =
+        new RecordMerger(
+            latePlans,
+            base.range(),
+            minEndSeconds,
+            (words, offset) ->
+                RecordMerger.getPosition(findReplacement(IndexRecords.getId(words, offset))),
+            loader);
     plans.scanLivePlans(
         minEndSeconds,
         plan -> {
-          if (!base.range().isRemoved(plan.position())) {
-            visitor.accept(mapper.apply(plan, findReplacement(plan.getId())));
+          if (recordByPosition.get(plan.position()) instanceof long[] words) {
+            merger.addRecord(words, 0);
+          } else {
+            merger.addPlan(plan);
           }
         });
+    merger.finishLoad();
   }
 
   @Override

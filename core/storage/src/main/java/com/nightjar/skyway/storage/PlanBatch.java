@@ -145,6 +145,11 @@ final class PlanBatch {
     return buffers.replacements;
   }
 
+  /** Only the thread that appends uses it, until the batch is split. */
+  RecordBuffer getIndexRecords() {
+    return buffers.indexRecords;
+  }
+
   /** Records the position of a plan that the last plan replaces. */
   void addPositionHint(PlanId target, long position) {
     buffers.replacements.setTargetPosition(target, position, lastPlanPosition);

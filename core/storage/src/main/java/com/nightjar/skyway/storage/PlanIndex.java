@@ -198,10 +198,24 @@ final class PlanIndex implements AutoCloseable {
   /** Returns the replacements of the plans at the rising {@code positions}. */
   Map<Long, Replacement> findReplacements(long[] positions) {
     Map<Long, Replacement> replacementByPosition = new HashMap<>();
-    try (ReadOptions readOptions = new ReadOptions();
-        RocksIterator iterator = database.newIterator(readOptions)) {
-      long nextPosition = NO_POSITION;
+    try (ReplacementCursor cursor = new ReplacementCursor()) {
       for (long position : positions) {
+        if (cursor.findReplacement(position) instanceof Replacement replacement) {
+          replacementByPosition.put(position, replacement);
+        }
+      }
+    }
+    return replacementByPosition;
+  }
+
+  /** Finds the replacements of the plans at rising positions. */
+  final class ReplacementCursor implements AutoCloseable {
+    private final ReadOptions readOptions = new ReadOptions();
+    private final RocksIterator iterator = database.newIterator(readOptions);
+    private long nextPosition = NO_POSITION;
+
+    @Nullable Replacement findReplacement(long position) {
+      try {
         // In a dense list the next key is usually far enough, which saves a seek.
         if (nextPosition != NO_POSITION && nextPosition < position) {
           iterator.next();
@@ -211,14 +225,17 @@ final class PlanIndex implements AutoCloseable {
           iterator.seek(createKey(REPLACEMENT_TAG, position));
           nextPosition = getReplacedPosition(iterator);
         }
-        if (nextPosition == position) {
-          replacementByPosition.put(position, decodeReplacement(iterator.value()));
-        }
+        return nextPosition == position ? decodeReplacement(iterator.value()) : null;
+      } catch (RocksDBException exception) {
+        throw database.convertException(exception);
       }
-    } catch (RocksDBException exception) {
-      throw database.convertException(exception);
     }
-    return replacementByPosition;
+
+    @Override
+    public void close() {
+      iterator.close();
+      readOptions.close();
+    }
   }
 
   /**

@@ -1,6 +1,7 @@
 package com.nightjar.skyway.storage;
 
 import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.IndexLoader;
 import com.nightjar.skyway.model.PlanHistory;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Replacement;
@@ -8,16 +9,11 @@ import com.nightjar.skyway.model.StateSummary;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
-import java.util.function.BiFunction;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One shard's decided plans in position order: its history, checkpoint and snapshot. One thread
- * writes and calls {@link #scanLivePlans}. Any thread may make the other reads, which hold up the
+ * writes and calls {@link #loadIndex}. Any thread may make the other reads, which hold up the
  * writer for microseconds at most. A plan is readable as soon as it is appended, and becomes
  * durable in the background. A crash keeps exactly the plans at or below some position given to
  * {@link #advanceThrough}.
@@ -72,26 +68,10 @@ public interface PlanStore extends PlanHistory, PrunableStore {
   }
 
   /**
-   * Visits in position order at least the plans whose latest window ends at or after {@code
-   * minEndSeconds}, each with its replacement. The time taken follows their number.
-   *
-   * @param createMapper called on any thread, for a function that converts plans on that thread
-   * @param visitors each receives every plan: the first on this thread, and each other on one
-   *     thread at a time
+   * Gives {@code loader} the plans whose latest window ends at or after {@code minEndSeconds}, and
+   * lets it build its index. The time taken follows their number.
    */
-  <T> void scanLivePlans(
-      long minEndSeconds,
-      Supplier<BiFunction<DecidedPlan, @Nullable Replacement, T>> createMapper,
-      List<Consumer<T>> visitors);
-
-  /** Visits the same plans without a conversion. */
-  default void scanLivePlans(
-      long minEndSeconds, BiConsumer<DecidedPlan, @Nullable Replacement> visitor) {
-    this.<Runnable>scanLivePlans(
-        minEndSeconds,
-        () -> (plan, replacement) -> () -> visitor.accept(plan, replacement),
-        List.of(Runnable::run));
-  }
+  void loadIndex(long minEndSeconds, IndexLoader loader);
 
   /**
    * Visits in position order at least the plans in (after, through] that have one of {@code terms},

@@ -141,9 +141,7 @@ class DiskPlanStoreTest extends PlanStoreContract {
         history.forEach(stored -> assertThat(store.findPlanById(stored.getId())).isEqualTo(stored));
       }
     }
-    List<DecidedPlan> livePlans = new ArrayList<>();
-    store.scanLivePlans(0, (plan, _) -> livePlans.add(plan));
-    assertThat(livePlans).isEqualTo(history);
+    RecordingLoader.loadStore(store, 0).assertPlans(history);
   }
 
   @ParameterizedTest
@@ -152,7 +150,7 @@ class DiskPlanStoreTest extends PlanStoreContract {
     writePlans(plans);
     TestFiles.invertByte(directory.resolve(name), 3 * BlockDescriptor.BYTES + 7);
     store = openStore();
-    assertThatThrownBy(() -> store.scanLivePlans(0, (_, _) -> {}))
+    assertThatThrownBy(() -> RecordingLoader.loadStore(store, 0))
         .isInstanceOf(CorruptDataException.class)
         .hasMessageContaining(name);
     closeStore();

@@ -15,7 +15,6 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -89,20 +88,11 @@ class LongStoreTest {
       }
       expectedIds.add(appendFlight(store, "today", 2 * NOW_SECONDS));
     }
-    AtomicLong allocatedBytes = new AtomicLong();
-    List<PlanId> liveIds = new ArrayList<>();
     try (DiskPlanStore store = openStore(flightCount)) {
-      store.<PlanId>scanLivePlans(
-          NOW_SECONDS,
-          () ->
-              (plan, _) -> {
-                allocatedBytes.set(THREADS.getCurrentThreadAllocatedBytes());
-                return plan.getId();
-              },
-          List.of(liveIds::add));
+      RecordingLoader loader = RecordingLoader.loadStore(store, NOW_SECONDS);
+      assertThat(loader.ids).isEqualTo(expectedIds);
+      return loader.allocatedBytes;
     }
-    assertThat(liveIds).isEqualTo(expectedIds);
-    return allocatedBytes.get();
   }
 
   private static PlanId appendFlight(PlanStore store, String reference, long endSeconds) {

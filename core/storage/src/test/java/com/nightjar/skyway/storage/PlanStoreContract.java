@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
+import com.nightjar.skyway.model.IndexRecords;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
@@ -20,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /** The behaviour of every {@link PlanStore}, compared with searches of a plain list. */
@@ -107,7 +107,8 @@ abstract class PlanStoreContract {
         getStore(), List.of(TestPlans.decidePlan(cancellation, 5, Verdict.ADMITTED), target));
     assertThat(getStore().findReplacement(target.getId())).isNull();
     assertThat(getStore().findReplacements(List.of(target))).isEmpty();
-    getStore().scanLivePlans(0, (_, replacement) -> assertThat(replacement).isNull());
+    assertThat(RecordingLoader.loadStore(getStore(), 0).replacementPositions)
+        .containsExactly(IndexRecords.NOT_REPLACED, IndexRecords.NOT_REPLACED);
     getStore().requestCheckpoint();
     completeCheckpoint(target.position());
     crashStore();
@@ -189,27 +190,14 @@ abstract class PlanStoreContract {
     assertLookups(expected, replacements);
     assertScans(expected);
     for (long minEndSeconds : new long[] {0, 1250, 1800, Long.MAX_VALUE}) {
-      List<DecidedPlan> livePlans = new ArrayList<>();
-      getStore()
-          .scanLivePlans(
-              minEndSeconds,
-              (plan, replacement) -> {
-                assertThat(replacement).isEqualTo(replacements.get(plan.getId()));
-                livePlans.add(plan);
-              });
-      assertThat(livePlans)
+      RecordingLoader loader = RecordingLoader.loadStore(getStore(), minEndSeconds);
+      loader.assertPlans(
+          expected.stream()
+              .filter(plan -> decodeHeader(plan).latestEndSeconds() >= minEndSeconds)
+              .toList());
+      assertThat(loader.replacementPositions)
           .isEqualTo(
-              expected.stream()
-                  .filter(plan -> decodeHeader(plan).latestEndSeconds() >= minEndSeconds)
-                  .toList());
-      List<List<DecidedPlan>> plansByVisitor =
-          List.of(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
-      getStore()
-          .scanLivePlans(
-              minEndSeconds,
-              () -> (plan, _) -> plan,
-              plansByVisitor.stream().<Consumer<DecidedPlan>>map(plans -> plans::add).toList());
-      assertThat(plansByVisitor).containsOnly(livePlans);
+              loader.ids.stream().map(replacements::get).map(RecordMerger::getPosition).toList());
     }
   }
 

@@ -191,12 +191,10 @@ class StorePruningTest {
     List<DecidedPlan> candidates = new ArrayList<>();
     store.scanCandidates(
         List.of(IndexTerm.ofOperator("acme")), Positions.ORIGIN, Long.MAX_VALUE, candidates::add);
-    List<DecidedPlan> livePlans = new ArrayList<>();
-    store.scanLivePlans(0, (plan, _) -> livePlans.add(plan));
+    RecordingLoader.loadStore(store, 0).assertPlans(expected);
     assertThat(TestPlans.listPlans(store, Positions.ORIGIN, Long.MAX_VALUE))
         .isEqualTo(expected)
-        .isEqualTo(candidates)
-        .isEqualTo(livePlans);
+        .isEqualTo(candidates);
     for (DecidedPlan plan : plans) {
       boolean isRemoved = range.isRemoved(plan.position());
       assertThat(store.findPlanById(plan.getId())).isEqualTo(isRemoved ? null : plan);

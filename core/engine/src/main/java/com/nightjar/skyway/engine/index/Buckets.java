@@ -126,6 +126,34 @@ final class Buckets {
     return LaneSums.findMaximum(rows, row + LANE_SUMS, lanes);
   }
 
+  /** Appends the entries in [startOffset, endOffset) of {@code words}. */
+  void addEntries(long[] rows, int row, long[] words, int startOffset, int endOffset) {
+    for (int offset = startOffset; offset < endOffset; ) {
+      if (!isLarge(rows, row) && !Runs.hasSpace(rows[row], endOffset - offset)) {
+        makeSpace(rows, row, endOffset - offset, Entries.getUnits(words[offset]));
+      }
+      long run = rows[row];
+      int limitOffset = Math.min(endOffset, offset + Runs.getCapacity(run) - Runs.getSize(run));
+      while (limitOffset < endOffset && !Entries.isHeader(words[limitOffset])) {
+        limitOffset--;
+      }
+      if (limitOffset == offset) {
+        sealRun(rows, row);
+        continue;
+      }
+      int address = Runs.getAddress(run) + Runs.getSize(run);
+      System.arraycopy(
+          words,
+          offset,
+          arena.getChunk(address),
+          WordArena.getOffset(address),
+          limitOffset - offset);
+      rows[row] = Runs.addSize(run, limitOffset - offset);
+      countEntries(rows, row, words, offset, limitOffset);
+      offset = limitOffset;
+    }
+  }
+
   /** Removes an entry if it is in the open run. */
   void removeEntry(long[] rows, int row, long header, int entrySize) {
     long run = rows[row];
@@ -250,13 +278,6 @@ final class Buckets {
     return energy;
   }
 
-  /** Takes over a bucket of {@code source}, whose arena has been merged into this one's. */
-  void adoptBucket(long[] rows, int row, Buckets source) {
-    if (isLarge(rows, row)) {
-      rows[row + DIRECTORY] = directories.adoptDirectory(rows[row + DIRECTORY], source.directories);
-    }
-  }
-
   void freeBucket(long[] rows, int row) {
     for (int index = getOpenRunIndex(rows, row); index >= 0; index--) {
       arena.freeRun(getRun(rows, row, index));
@@ -293,8 +314,12 @@ final class Buckets {
     if (!isLarge(rows, row)) {
       convertToLarge(rows, row);
     }
-    rows[row + DIRECTORY] =
-        directories.addRun(rows[row + DIRECTORY], rows[row], rows[row + OPEN_LANES]);
+    if (Runs.getSize(rows[row]) > 0) {
+      rows[row + DIRECTORY] =
+          directories.addRun(rows[row + DIRECTORY], rows[row], rows[row + OPEN_LANES]);
+    } else {
+      arena.freeRun(rows[row]);
+    }
     int address = WordArena.NULL;
     int capacity = 0;
     for (int index = 0; address == WordArena.NULL && index < RUN_CAPACITIES.length; index++) {
@@ -312,19 +337,31 @@ final class Buckets {
     rows[row] |= LARGE_FLAG;
     rows[row + DIRECTORY] = directories.createDirectory();
     allocateCounters(rows, row, LoadCounters.MIN_SCALE);
-    long[] words = arena.getChunk(Runs.getAddress(run));
     int offset = WordArena.getOffset(Runs.getAddress(run));
-    int units = 0;
-    for (int endOffset = offset + Runs.getSize(run); offset < endOffset; offset++) {
-      long word = words[offset];
-      if (Entries.isHeader(word)) {
-        units = startCounting(rows, row, word);
-      } else {
-        rows[row + OPEN_LANES] |= Boxes.getLanes(word);
-        long maxima =
-            getCounters(rows, row).addValue(Boxes.getMask(word), Boxes.getLanes(word), units);
-        if (counters.isOverflowing(maxima, units)) {
+    countEntries(
+        rows, row, arena.getChunk(Runs.getAddress(run)), offset, offset + Runs.getSize(run));
+  }
+
+  /** Adds entries of the open run to the lane sums or the counters. */
+  private void countEntries(long[] rows, int row, long[] words, int startOffset, int endOffset) {
+    for (int offset = startOffset; offset < endOffset; ) {
+      long header = words[offset++];
+      if (!isLarge(rows, row)) {
+        long lanes = 0;
+        while (offset < endOffset && !Entries.isHeader(words[offset])) {
+          lanes |= Boxes.getLanes(words[offset++]);
+        }
+        LaneSums.addUnits(rows, row + LANE_SUMS, lanes, Entries.getUnits(header));
+        continue;
+      }
+      int units = startCounting(rows, row, header);
+      LoadCounters view = getCounters(rows, row);
+      for (; offset < endOffset && !Entries.isHeader(words[offset]); offset++) {
+        long lanes = Boxes.getLanes(words[offset]);
+        rows[row + OPEN_LANES] |= lanes;
+        if (view.isOverflowing(view.addValue(Boxes.getMask(words[offset]), lanes, units), units)) {
           widenCounters(rows, row);
+          view = getCounters(rows, row);
         }
       }
     }

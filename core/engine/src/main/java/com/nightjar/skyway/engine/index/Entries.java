@@ -15,11 +15,12 @@ final class Entries {
 
   private Entries() {}
 
-  static long createHeader(int handle, int noiseDb, int units) {
+  /** A corridor is only reserved or not, so its counters count plans. */
+  static long createHeader(long tile, int handle, int noiseDb, int units) {
     return Long.MIN_VALUE
         | (long) handle << HANDLE_SHIFT
         | (long) (noiseDb - Noise.EXEMPT) << NOISE_SHIFT
-        | units;
+        | (Tiles.isCorridorTile(tile) ? 1 : units);
   }
 
   static boolean isHeader(long word) {

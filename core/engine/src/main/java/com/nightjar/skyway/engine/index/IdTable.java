@@ -43,22 +43,33 @@ final class IdTable {
 
   void addHandle(long hash, int handle) {
     int partitionIndex = getPartitionIndex(hash);
-    WordArena.Block partition = partitions[partitionIndex];
+    reserveEntries(partitionIndex, ++entryCounts[partitionIndex]);
+    insertWord(partitions[partitionIndex], createWord(hash, handle));
+  }
+
+  /** Grows the table at once to the size that about {@code entryCount} entries need. */
+  void reserveEntries(int entryCount) {
+    for (int index = 0; index < PARTITION_COUNT; index++) {
+      reserveEntries(index, entryCount / PARTITION_COUNT);
+    }
+  }
+
+  private void reserveEntries(int partitionIndex, int entryCount) {
+    WordArena.Block oldPartition = partitions[partitionIndex];
+    int size = oldPartition.size();
     // Partitions fill at the same rate. Limits from 3/8 to 3/4 keep them from growing together.
-    long maxEntryCount =
-        3L * partition.size() * (PARTITION_COUNT + partitionIndex) >>> (PARTITION_BITS + 3);
-    if (++entryCounts[partitionIndex] > maxEntryCount) {
-      WordArena.Block oldPartition = partition;
-      partition = arena.allocateBlock(2 * oldPartition.size());
-      partitions[partitionIndex] = partition;
+    while (entryCount > 3L * size * (PARTITION_COUNT + partitionIndex) >>> (PARTITION_BITS + 3)) {
+      size *= 2;
+    }
+    if (size > oldPartition.size()) {
+      partitions[partitionIndex] = arena.allocateBlock(size);
       for (int index = 0; index < oldPartition.size(); index++) {
         if (getWord(oldPartition, index) != 0) {
-          insertWord(partition, getWord(oldPartition, index));
+          insertWord(partitions[partitionIndex], getWord(oldPartition, index));
         }
       }
       arena.freeBlock(oldPartition);
     }
-    insertWord(partition, createWord(hash, handle));
   }
 
   /** Removes a handle that is present, and closes the gap in its probe sequence. */

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.engine.index;
 
+import com.nightjar.skyway.model.IndexRecords;
 import com.nightjar.skyway.model.PlanId;
 import java.util.Arrays;
 import java.util.List;
@@ -15,7 +16,7 @@ import org.agrona.collections.Long2LongHashMap;
  */
 public final class PlanTable {
   public static final int NO_HANDLE = -1;
-  public static final long NOT_REPLACED = Long.MAX_VALUE;
+  public static final long NOT_REPLACED = IndexRecords.NOT_REPLACED;
 
   /** The facts about a row. None becomes false again. */
   public enum Flag {
@@ -70,6 +71,7 @@ public final class PlanTable {
   private static final int[] NO_HANDLES = {};
 
   private static final int EXPIRY_STEP_SECONDS = 256;
+  private static final int LOAD_BATCH_SIZE = 128;
   private static final int ENTRY_COUNT_SHIFT = Byte.SIZE;
   private static final int MAX_ENTRY_COUNT = -1 >>> ENTRY_COUNT_SHIFT;
 
@@ -103,6 +105,9 @@ public final class PlanTable {
   /** The first free row. Its position word holds the next. */
   private int freeHandle = NO_HANDLE;
 
+  /** During a load, the first row whose id is not yet in {@link #idTable}. */
+  private int firstLoadedHandle = NO_HANDLE;
+
   public PlanTable(WordArena arena) {
     this.arena = arena;
     idTable = new IdTable(arena);
@@ -126,9 +131,31 @@ public final class PlanTable {
     setWord(handle, ID_PREFIX, id.prefix());
     setWord(handle, ID_HASH_HIGH, id.hashHigh());
     setWord(handle, ID_HASH_LOW, id.hashLow());
-    idTable.addHandle(id.hashHigh(), handle);
+    if (firstLoadedHandle == NO_HANDLE) {
+      idTable.addHandle(id.hashHigh(), handle);
+    }
     rowCount++;
     return handle;
+  }
+
+  /** Hides the next rows from lookups by id until {@link #finishLoad}. No row has been evicted. */
+  public void startLoad() {
+    firstLoadedHandle = allocatedRowCount;
+  }
+
+  public void finishLoad() {
+    idTable.reserveEntries(rowCount);
+    for (int start = firstLoadedHandle; start < allocatedRowCount; start += LOAD_BATCH_SIZE) {
+      int end = Math.min(start + LOAD_BATCH_SIZE, allocatedRowCount);
+      for (int handle = start; handle < end; handle++) {
+        idTable.prefetchHash(getWord(handle, ID_HASH_HIGH));
+      }
+      arena.flushPrefetches();
+      for (int handle = start; handle < end; handle++) {
+        idTable.addHandle(getWord(handle, ID_HASH_HIGH), handle);
+      }
+    }
+    firstLoadedHandle = NO_HANDLE;
   }
 
   /** Returns the rows of {@code id} that are not dropped. */

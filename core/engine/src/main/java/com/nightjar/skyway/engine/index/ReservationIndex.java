@@ -74,31 +74,6 @@ public final class ReservationIndex {
     compactor = new BucketCompactor(periods, buckets);
   }
 
-  /** Returns empty indexes that other threads can fill, each with its own periods. */
-  public List<ReservationIndex> splitIndex(int partCount) {
-    int layerCount = bandCount * LayerSlots.BAND_LAYER_COUNT;
-    return arena.splitArena(partCount).stream()
-        .map(part -> new ReservationIndex(part, layerCount, _ -> false))
-        .toList();
-  }
-
-  /** Takes over the results of {@link #splitIndex}. This index has none of their periods. */
-  public void mergeIndexes(List<ReservationIndex> parts) {
-    for (ReservationIndex part : parts) {
-      arena.mergeArena(part.arena);
-      maxEnergy = Math.max(maxEnergy, part.maxEnergy);
-      for (long period : part.listPeriods(Long.MIN_VALUE, Long.MAX_VALUE)) {
-        RowTable table = part.getPeriod(period);
-        table.setArena(arena);
-        table.visitRows(
-            0,
-            table.getSlotCount(),
-            row -> buckets.adoptBucket(table.getWords(), row, part.buckets));
-        periods.addValue(period, table);
-      }
-    }
-  }
-
   /**
    * Loads what appending {@code areas} touches into the cache. A bucket is three dependent reads
    * away. Each loop makes one of them for all areas, so that the processor overlaps their misses.
@@ -133,6 +108,7 @@ public final class ReservationIndex {
    * upper bound on the units of all entries in each resource of the area.
    */
   public long addEntry(Area area, int handle, TileFootprint footprint) {
+
     if (area.getPeriod() < firstLivePeriod) {
       lastConstrainedMask = -1L;
       isLastBoundExact = false;
@@ -147,6 +123,20 @@ public final class ReservationIndex {
     lastConstrainedMask = table.getWord(row + Buckets.CONSTRAINED_MASK);
     isLastBoundExact = Buckets.isLarge(table.getWords(), row);
     return buckets.addEntry(table.getWords(), row, createHeader(area, handle, footprint), area);
+  }
+
+  /**
+   * Appends the {@link Entries} of many buckets of a live period. Those of {@code keys[i]} are the
+   * words up to {@code endOffsets[i]}, from the previous end on.
+   */
+  void addEntries(long period, LongArrayList keys, int[] endOffsets, long[] words, int maxNoiseDb) {
+    maxEnergy = Math.max(maxEnergy, Noise.getEnergy(maxNoiseDb));
+    RowTable table = periods.getOrCreateValue(period);
+    table.reserveRows(keys.size());
+    for (int index = 0, offset = 0; index < keys.size(); offset = endOffsets[index++]) {
+      int row = table.getOrCreateRow(keys.getLong(index));
+      buckets.addEntries(table.getWords(), row, words, offset, endOffsets[index]);
+    }
   }
 
   /** Returns whether the last result of {@link #addEntry} is the highest load, not only a bound. */
@@ -397,9 +387,7 @@ public final class ReservationIndex {
     return table == null ? emptyPeriod : table;
   }
 
-  /** A corridor is only reserved or not, so its counters count plans. */
   private static long createHeader(Area area, int handle, TileFootprint footprint) {
-    int units = Tiles.isCorridorTile(area.getTile()) ? 1 : footprint.units();
-    return Entries.createHeader(handle, footprint.noiseDb(), units);
+    return Entries.createHeader(area.getTile(), handle, footprint.noiseDb(), footprint.units());
   }
 }

@@ -23,7 +23,7 @@ final class RowTable {
 
   private final int slotSize;
   private int slotMask = MIN_SLOT_COUNT - 1;
-  private WordArena arena;
+  private final WordArena arena;
   private WordArena.Block block;
 
   // Copies of the block's fields, which save a dependent read.
@@ -39,11 +39,6 @@ final class RowTable {
     maxLoadPercent = LOWEST_MAX_LOAD_PERCENT + hashKey(block.address(), MAX_LOAD_PERCENT_MASK);
     words = block.words();
     baseOffset = block.offset();
-  }
-
-  /** Names the arena that has taken over the table's words. */
-  void setArena(WordArena newArena) {
-    arena = newArena;
   }
 
   /** Returns the table's memory to the arena. The table is not used again. */
@@ -73,13 +68,25 @@ final class RowTable {
   int getOrCreateRow(long key) {
     int keyOffset = getKeyOffset(findSlot(key));
     if (words[keyOffset] == 0) {
-      if (++rowCount > (slotMask + 1L) * maxLoadPercent / 100) {
-        resizeTable(2 * getSlotCount());
+      if (reserveRows(++rowCount)) {
         keyOffset = getKeyOffset(findSlot(key));
       }
       words[keyOffset] = OCCUPIED_FLAG | key;
     }
     return keyOffset + 1;
+  }
+
+  /** Grows the table unless {@code totalCount} rows fit, and returns whether it did. */
+  boolean reserveRows(int totalCount) {
+    int slotCount = getSlotCount();
+    while (totalCount > (long) slotCount * maxLoadPercent / 100) {
+      slotCount *= 2;
+    }
+    if (slotCount == getSlotCount()) {
+      return false;
+    }
+    resizeTable(slotCount);
+    return true;
   }
 
   /** Removes a row that is present, and closes the gap in its probe sequence. */

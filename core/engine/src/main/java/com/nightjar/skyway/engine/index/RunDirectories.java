@@ -82,13 +82,6 @@ final class RunDirectories {
     return directory - ONE_RUN;
   }
 
-  /** Returns the directory here of one of {@code source}, whose arena is merged into this one's. */
-  long adoptDirectory(long directory, RunDirectories source) {
-    return directory < 0
-        ? addArray(source.getWords(directory)) + getRunCount(directory) * ONE_RUN
-        : directory;
-  }
-
   /** Frees the list, but not its runs. */
   void freeDirectory(long directory) {
     if (directory < 0) {

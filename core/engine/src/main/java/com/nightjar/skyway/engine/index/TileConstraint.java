@@ -30,12 +30,6 @@ public record TileConstraint(
     @Nullable SlotSchedule schedule,
     Permits permits) {
 
-  public TileConstraint withHandle(int newHandle) {
-    return new TileConstraint(
-        newHandle, index, rule, tile, mask, layerMask, startSlot, endSlot, limit, clause, schedule,
-        permits);
-  }
-
   public boolean containsSlot(long slot) {
     return overlapsSlots(slot, slot + 1);
   }

@@ -1,9 +1,6 @@
 package com.nightjar.skyway.engine.index;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.agrona.collections.IntArrayList;
@@ -18,24 +15,6 @@ public final class WordArena {
   /** The words of a hash table, which start at {@code offset}. A large one has no address. */
   @SuppressWarnings("ArrayRecordComponent") // Blocks are never compared.
   record Block(long[] words, int offset, int size, int address) {}
-
-  /**
-   * Gives out the chunk indexes of an arena and its parts. Their order depends on the loading
-   * threads' timing, but no result depends on an address.
-   */
-  private static final class ChunkCounter {
-    private int nextIndex;
-
-    ChunkCounter(int nextIndex) {
-      this.nextIndex = nextIndex;
-    }
-
-    synchronized int takeIndex() {
-      return nextIndex++;
-    }
-  }
-
-  private record Range(int address, int size) {}
 
   static final int NULL = 0;
 
@@ -63,9 +42,6 @@ public final class WordArena {
   /** The free ranges are merged whenever they have grown by this fraction of the arena. */
   private static final int MERGE_DIVISOR = 32;
 
-  /** The arena takes at least this fraction of its size from {@link #spareRanges} at once. */
-  private static final int SPARE_DIVISOR = 256;
-
   private static final int MERGE_STEPS_PER_CALL = 32;
 
   /** The work on a merge in progress, a few milliseconds, before the arena grows instead. */
@@ -85,7 +61,7 @@ public final class WordArena {
 
   private long[][] chunks = {new long[MIN_CHUNK_SIZE]};
 
-  private final ChunkCounter chunkCounter;
+  private int nextChunkIndex;
 
   /** By size, the free blocks. Runs use them up before the arena grows. */
   private final TreeMap<Integer, IntArrayList> freeBlocks = new TreeMap<>();
@@ -112,61 +88,13 @@ public final class WordArena {
 
   private @Nullable FreeSpaceMerger merger;
 
-  /**
-   * The unused ends of the parts' last chunks. They count only once the arena grows into them, so a
-   * load does not enlarge an index.
-   */
-  private final ArrayDeque<Range> spareRanges = new ArrayDeque<>();
-
   public WordArena() {
     this(1);
   }
 
   /** Creates an arena whose second chunk has {@code nextChunkIndex}. */
   WordArena(int nextChunkIndex) {
-    this(new ChunkCounter(nextChunkIndex));
-  }
-
-  private WordArena(ChunkCounter chunkCounter) {
-    this.chunkCounter = chunkCounter;
-  }
-
-  /**
-   * Returns empty arenas for other threads. Their addresses differ from each other's and from this
-   * one's.
-   */
-  List<WordArena> splitArena(int partCount) {
-    List<WordArena> parts = new ArrayList<>();
-    while (parts.size() < partCount) {
-      WordArena part = new WordArena(chunkCounter);
-      parts.add(part);
-      part.remainingCount = 0;
-    }
-    return parts;
-  }
-
-  /**
-   * Takes over the words of a result of {@link #splitArena}. Nothing is allocated until all are
-   * merged.
-   */
-  void mergeArena(WordArena part) {
-    part.continueMerge(Integer.MAX_VALUE - MAX_CHUNK_SIZE);
-    for (int index = 1; index < part.chunks.length; index++) {
-      if (part.chunks[index].length > 0) {
-        setChunk(index, part.chunks[index]);
-      }
-    }
-    for (int sizeClass = 0; sizeClass < freeRuns.length; sizeClass++) {
-      int size = sizeClass * SIZE_STEP;
-      for (int address = part.reuseRun(size); address != NULL; address = part.reuseRun(size)) {
-        freeRun(Runs.createRun(address, 0, size));
-      }
-    }
-    spareRanges.add(new Range(part.nextAddress, part.remainingCount));
-    part.addFreeBlock(part.recycledAddress, part.recycledCount);
-    part.freeBlocks.forEach(
-        (size, addresses) -> addresses.forEachInt(address -> addFreeBlock(address, size)));
-    wordCount += part.wordCount - part.remainingCount;
+    this.nextChunkIndex = nextChunkIndex;
   }
 
   static int getOffset(int address) {
@@ -291,29 +219,12 @@ public final class WordArena {
     return (freeWordCount + remainingCount + recycledCount) * Long.BYTES;
   }
 
-  /** Returns the allocated bytes that {@link #getByteCount} does not count yet. */
-  public long getSpareByteCount() {
-    return spareRanges.stream().mapToLong(Range::size).sum() * Long.BYTES;
-  }
-
   /** An array above half a region of the heap occupies whole regions. */
   private static long roundToRegions(int size) {
     return Math.ceilDiv(size, REGION_SIZE) * (long) REGION_SIZE;
   }
 
   private int cutWords(int size) {
-    while (size > remainingCount && !spareRanges.isEmpty()) {
-      addFreeBlock(nextAddress, remainingCount);
-      Range spare = spareRanges.removeFirst();
-      nextAddress = spare.address();
-      remainingCount =
-          (int) Math.min(spare.size(), Math.max(size, wordCount / SPARE_DIVISOR & -SIZE_STEP));
-      wordCount += remainingCount;
-      if (remainingCount < spare.size()) {
-        spareRanges.addFirst(
-            new Range(nextAddress + remainingCount, spare.size() - remainingCount));
-      }
-    }
     if (size > remainingCount) {
       addFreeBlock(nextAddress, remainingCount);
       remainingCount = getNextChunkSize(size);
@@ -417,7 +328,7 @@ public final class WordArena {
 
   /** Returns the address of a new chunk. */
   private int addChunk(int size) {
-    int index = chunkCounter.takeIndex();
+    int index = nextChunkIndex++;
     if (index >= MAX_CHUNK_COUNT) {
       throw new IllegalStateException("the arena is full at %d words".formatted(wordCount));
     }

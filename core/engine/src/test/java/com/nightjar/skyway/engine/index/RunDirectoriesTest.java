@@ -9,9 +9,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RunDirectoriesTest {
-  /** The list outgrows the arena's longest run, and is adopted before and after that. */
+  /** The list outgrows the arena's longest run. */
   @Test
-  void keepsRunsEqualToPlainListUnderGrowthRemovalAndAdoption() {
+  void keepsRunsEqualToPlainListUnderGrowthAndRemoval() {
     Random random = new Random(1);
     WordArena arena = new WordArena();
     RunDirectories directories = new RunDirectories(arena);
@@ -26,9 +26,7 @@ class RunDirectoriesTest {
         expectedRuns.remove(index);
       }
       if (run % 1000 == 0) {
-        RunDirectories source = directories;
-        directories = new RunDirectories(arena);
-        directory = directories.adoptDirectory(directory, source);
+
         checkDirectory(directories, directory, expectedRuns);
       }
     }

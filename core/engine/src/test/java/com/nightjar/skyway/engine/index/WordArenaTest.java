@@ -31,13 +31,11 @@ final class WordArenaTest {
   }
 
   @Test
-  void letsOnePartUseAllAddresses() {
+  void usesAllAddresses() {
     WordArena arena = new WordArena(WordArena.MAX_CHUNK_COUNT - 2);
-    List<WordArena> parts = arena.splitArena(2);
-    parts.getFirst().allocateBlock(BLOCK_SIZE);
-    WordArena.Block block = parts.getFirst().allocateBlock(BLOCK_SIZE);
+    arena.allocateBlock(BLOCK_SIZE);
+    WordArena.Block block = arena.allocateBlock(BLOCK_SIZE);
     block.words()[block.offset() + BLOCK_SIZE - 1] = 7;
-    parts.forEach(arena::mergeArena);
 
     assertThat(arena.getWord(block.address() + BLOCK_SIZE - 1)).isEqualTo(7);
     assertThatIllegalStateException().isThrownBy(() -> arena.allocateBlock(BLOCK_SIZE));
@@ -94,26 +92,5 @@ final class WordArenaTest {
     }
     assertThat(arena.getByteCount() - arena.getFreeByteCount())
         .isBetween(usedBytes, usedBytes + 4096);
-  }
-
-  @Test
-  void loadInPartsIsNoLargerThanItsRuns() {
-    WordArena arena = new WordArena();
-    List<WordArena> parts = arena.splitArena(2);
-    for (WordArena part : parts) {
-      // Each part has just started a chunk of 4 MiB.
-      while (part.getByteCount() < 18 << 20) {
-        part.allocateRun(8);
-      }
-    }
-
-    parts.forEach(arena::mergeArena);
-    arena.allocateBlock(4096);
-
-    assertThat(arena.getByteCount()).isBetween(32L << 20, 33L << 20);
-    for (int index = 0; index < (7 << 20) / 64; index++) {
-      arena.allocateRun(8);
-    }
-    assertThat(arena.getByteCount()).isBetween(39L << 20, 40L << 20);
   }
 }

@@ -8,6 +8,7 @@ import com.nightjar.skyway.engine.EngineStatistics;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Evidence;
+import com.nightjar.skyway.model.IndexLoader;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Positions;
@@ -138,15 +139,20 @@ public final class Partition {
     digests = new DigestMonitor(config, id, store, health, outbox, counters, registry);
   }
 
-  /** Indexes the store's live plans. It precedes all other calls, and may take seconds. */
-  public void loadState() {
+  /**
+   * Precedes all other calls. Returns the task that indexes the store's live plans, which may take
+   * seconds and can run on any thread. {@link #finishLoad} follows it.
+   */
+  public Runnable startLoad() {
     deferredAttempts.loadAttempts(feeder);
     long durableSeconds = Positions.getMicros(store.getDurableThrough()) / 1_000_000;
     int slotSeconds = config.airspace().getConfig().slotSeconds();
-    store.scanLivePlans(
-        durableSeconds - PlanValidator.MAX_PAST_SECONDS - slotSeconds,
-        engine::createPlanPreparer,
-        engine.startLoad());
+    IndexLoader loader = engine.startLoad();
+    return () ->
+        store.loadIndex(durableSeconds - PlanValidator.MAX_PAST_SECONDS - slotSeconds, loader);
+  }
+
+  public void finishLoad() {
     engine.skipThrough(store.getDurableAppendPosition());
     store.listChanges().forEach(gate::addStoredPlan);
     gate.updateBounds();

@@ -63,11 +63,8 @@ final class QuotaCheck {
   void requireQuota(EncodedPlan plan, long nowMicros) {
     if (updateTimer.pollExpiry(nowMicros)) {
       EngineStatistics statistics = getNodeStatistics.get();
-      // Freed and spare memory count half, because they serve only requests of some sizes.
-      long freeBytes =
-          indexLimitBytes
-              - statistics.indexBytes()
-              + (statistics.freeBytes() - statistics.spareBytes()) / 2;
+      // Freed memory counts half, because it serves only requests of some sizes.
+      long freeBytes = indexLimitBytes - statistics.indexBytes() + statistics.freeBytes() / 2;
       maxBytes =
           Math.max(indexLimitBytes / MIN_SHARE_DIVISOR, FREE_MEMORY_FACTOR * freeBytes)
               / partitionCount;

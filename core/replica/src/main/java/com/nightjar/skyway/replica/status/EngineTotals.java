@@ -20,7 +20,6 @@ final class EngineTotals {
         sumValues(engines, EngineStatistics::livePlanCount),
         sumValues(engines, EngineStatistics::indexBytes),
         sumValues(engines, EngineStatistics::freeBytes),
-        sumValues(engines, EngineStatistics::spareBytes),
         sumValues(engines, EngineStatistics::undecidedBytes),
         sumHistograms(engines.stream().map(EngineStatistics::hyperedgeSizes).toList()),
         sumHistograms(engines.stream().map(EngineStatistics::dependencyDepths).toList()));

@@ -39,8 +39,10 @@ import com.nightjar.skyway.replica.status.StatusRegistry;
 import com.nightjar.skyway.replica.status.WorkerStatistics;
 import com.nightjar.skyway.storage.PlanStore;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -154,7 +156,13 @@ public final class Worker {
 
   /** Indexes the stores' live plans. It precedes all other calls, and may take seconds. */
   public void loadState() {
-    partitionsById.values().forEach(Partition::loadState);
+    loadState(tasks -> tasks.forEach(Runnable::run));
+  }
+
+  /** Like {@link #loadState()}. {@code runTasks} completes some tasks, perhaps in parallel. */
+  public void loadState(Consumer<List<Runnable>> runTasks) {
+    runTasks.accept(partitionsById.values().stream().map(Partition::startLoad).toList());
+    partitionsById.values().forEach(Partition::finishLoad);
     publishStatistics();
   }
 

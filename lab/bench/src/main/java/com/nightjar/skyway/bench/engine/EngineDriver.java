@@ -191,7 +191,7 @@ final class EngineDriver implements EngineListener, Closeable {
 
   /** Loads the stored plans into the engine of a new driver, as at startup. */
   void loadEngine() {
-    store.scanLivePlans(0, engine::createPlanPreparer, engine.startLoad());
+    store.loadIndex(0, engine.startLoad());
     engine.skipThrough(store.getDurableThrough());
   }
 

@@ -140,8 +140,7 @@ record LoadedReplica(
       List<Future<?>> loads = new ArrayList<>();
 
       // The block ends when all workers have stopped reading, also after a failure.
-      try (ExecutorService threads =
-          Executors.newThreadPerTaskExecutor(Thread.ofPlatform().name("load-", 0).factory())) {
+      try (ExecutorService threads = createLoadThreads()) {
         workers.forEach(worker -> loads.add(threads.submit(() -> loadWorker(worker))));
         log =
             WriteAheadLog.open(
@@ -185,7 +184,17 @@ record LoadedReplica(
   /** The load's threads yield to other nodes on the machine. */
   private static void loadWorker(Worker worker) {
     LinuxScheduler.markBackground();
-    worker.loadState();
+    worker.loadState(tasks -> {
+      List<Future<?>> loads = new ArrayList<>();
+      try (ExecutorService threads = createLoadThreads()) {
+        tasks.forEach(task -> loads.add(threads.submit(task)));
+      }
+      loads.forEach(LoadedReplica::requireSuccess);
+    });
+  }
+
+  private static ExecutorService createLoadThreads() {
+    return Executors.newThreadPerTaskExecutor(Thread.ofPlatform().name("load-", 0).factory());
   }
 
   private static void requireSuccess(Future<?> load) {

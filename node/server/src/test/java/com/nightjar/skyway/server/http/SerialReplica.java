@@ -309,7 +309,7 @@ public final class SerialReplica implements ReplicaService, AutoCloseable {
         0,
         0,
         new ReplicationStatus(true, !isStale, 1, "", List.of()),
-        new EngineStatistics(0, 0, 0, 0, 0, 0, 0, 0, 0, List.of(), List.of()),
+        new EngineStatistics(0, 0, 0, 0, 0, 0, 0, 0, List.of(), List.of()),
         new MemoryStatus(1 << 30, MemoryLevel.NORMAL, "test", MemoryLevel.NORMAL),
         Map.of("refused_plans", 0L));
   }

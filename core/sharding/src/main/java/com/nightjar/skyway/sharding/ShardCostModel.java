@@ -32,10 +32,10 @@ final class ShardCostModel {
   private static final double MAX_VOTE_PACKET_RATE = 42;
 
   /**
-   * A plan that crosses waits for more nodes. With this weight, 1% more of them is as bad as 1%
+   * A plan that crosses waits for more nodes. With this weight, 1% more of them is as bad as 0.2%
    * more CPU.
    */
-  private static final double CROSSING_WEIGHT = 8;
+  private static final double CROSSING_WEIGHT = 3;
 
   private final int shardCount;
   private final int regionCount;
@@ -89,16 +89,16 @@ final class ShardCostModel {
   }
 
   /**
-   * Returns the sum of the loads to the eighth power, in which the busiest nodes dominate, raised
-   * by the share of plans that cross.
+   * Returns the sum of the loads to the 16th power, in which the busiest nodes dominate, raised by
+   * the share of plans that cross.
    */
   double computePenalty() {
     for (int row = changedRows.nextSetBit(0); row >= 0; row = changedRows.nextSetBit(row + 1)) {
       double rowPenalty = 0;
       for (int region = 0; region < regionCount; region++) {
         double load = getRowLoad(row, region);
-        double square = load * load;
-        rowPenalty += square * square * square * square;
+        double fourthPower = load * load * load * load;
+        rowPenalty += fourthPower * fourthPower * fourthPower * fourthPower;
       }
       penaltyByRow[row] = rowPenalty;
     }

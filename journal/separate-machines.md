@@ -23,3 +23,9 @@ those with the most stolen time. [Idle polling](idle-polling.md) follows that up
 ## Twelve machines, second run
 
 **Question.** A spinning processor lost almost no time on those machines, and one that slept for 2 ms lost up to half. Does the rush's tail go away if processors do not halt, and can an unprivileged thread achieve that as well as the kernel?
+
+[Idle polling](idle-polling.md) has the result. One generator's p50 also rose by about 20 ms, and its p99 by 60, in every fifth second.
+
+## Twelve machines, third run
+
+**Question.** That period is the checkpoints'. How does a thread of low priority delay verdicts on a machine with idle cores? And how long does a restart with the index image take there, under load?

@@ -36,7 +36,10 @@ def serve_results(host, *_):
 
 
 def start_node(host, options, node_options):
-    """Replaces the running node and its data, and waits for health. Other options go to `skyway node`."""
+    """Replaces the running node and its data, and waits for health. Other options go to `skyway node`.
+
+    Without --keep-data, --run must be a cluster that has never run, and under an hour old.
+    """
     if host.process:
         host.process.stop_process(signal.SIGKILL)
         host.process.install_files(host.build_directory, node_options, options.keep_data)

@@ -30,6 +30,9 @@ abstract class Exchange {
 
   private static final long SMALL_EXCESS_TIMEOUT_MILLIS = 250;
 
+  /** A body that follows its head within this time needs no second authentication. */
+  private static final long AUTHENTICATION_LIFETIME_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
   private enum State {
     RECEIVING,
     RESPONDING,
@@ -52,8 +55,11 @@ abstract class Exchange {
   private boolean hasResponse;
   private boolean isLastWrite;
 
-  /** Why the token is not valid. The body is then discarded. */
-  private @Nullable Throwable tokenRejection;
+  private @Nullable CompletableFuture<Caller> headAuthentication;
+  private long headNanos;
+
+  /** The body of a request without a valid token is discarded. */
+  private boolean isTokenRejected;
 
   Exchange(Router router, Channel channel, boolean isHeadMethod) {
     this.isHeadMethod = isHeadMethod;
@@ -122,18 +128,20 @@ abstract class Exchange {
 
   /** Finds the account that pays for the body, before any of it is buffered. */
   private void authenticateHead(RequestHead requestHead) {
+    headNanos = System.nanoTime();
     CompletableFuture<Caller> authentication = router.authenticateCaller(requestHead);
+    headAuthentication = authentication;
     if (authentication.isDone()) {
-      var _ = authentication.handle(this::finishAuthentication);
+      var _ = authentication.handle((caller, _) -> finishAuthentication(caller));
     } else {
       chargeAccount(BufferBudget.UNVERIFIED_ACCOUNT);
-      var _ = authentication.handleAsync(this::finishAuthentication, eventLoop);
+      var _ = authentication.handleAsync((caller, _) -> finishAuthentication(caller), eventLoop);
     }
   }
 
-  private Exchange finishAuthentication(@Nullable Caller caller, @Nullable Throwable failure) {
+  private Exchange finishAuthentication(@Nullable Caller caller) {
     if (caller == null && state == State.RECEIVING) {
-      tokenRejection = failure;
+      isTokenRejected = true;
       body.releaseBody();
       bodyCapacity = 0;
     }
@@ -170,7 +178,7 @@ abstract class Exchange {
     try {
       receivedBytes += content.readableBytes();
       RequestBody.requireLengthWithinLimit(receivedBytes);
-      if (tokenRejection == null) {
+      if (!isTokenRejected) {
         body.appendContent(content, isLast, this::reserveBody);
       }
     } catch (RequestException exception) {
@@ -185,12 +193,18 @@ abstract class Exchange {
       suspendTimer();
       router.getOpenRequests().recordRequest();
       RequestTrace trace = new RequestTrace(requestHead.getHeader(RequestLog.REQUEST_ID_HEADER));
+      boolean isAuthenticationValid =
+          isTokenRejected || trace.getStartNanos() - headNanos < AUTHENTICATION_LIFETIME_NANOS;
       var _ =
           router
               .handleRequest(
                   requestHead,
                   body.takeBytes(),
-                  new Router.Origin(channel, trace, answerLease, tokenRejection))
+                  new Router.Origin(
+                      channel,
+                      trace,
+                      answerLease,
+                      isAuthenticationValid ? headAuthentication : null))
               // whenComplete would wrap each refusal in an exception with a stack trace.
               .handle((result, failure) -> {
                 sendResponse(trace, result, failure);
@@ -203,7 +217,7 @@ abstract class Exchange {
   final void refuseRequest(RequestException exception) {
     RequestTrace trace =
         new RequestTrace(head == null ? null : head.getHeader(RequestLog.REQUEST_ID_HEADER));
-    if (head != null && tokenRejection == null) {
+    if (head != null && !isTokenRejected) {
       router.recordEarlyRefusal(head, exception);
     }
     cancelExchange();

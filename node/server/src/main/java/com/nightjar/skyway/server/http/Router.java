@@ -93,13 +93,14 @@ final class Router {
   }
 
   /**
-   * What a request has besides its head and body. {@code rejection} is a token's earlier failure.
+   * What a request has besides its head and body. {@code authentication} is that of the head, if it
+   * still applies.
    */
   record Origin(
       Channel channel,
       RequestTrace trace,
       BufferBudget.Lease answerLease,
-      @Nullable Throwable rejection) {}
+      @Nullable CompletableFuture<Caller> authentication) {}
 
   /** Starts a request on the event loop of {@code channel}. The future completes on any thread. */
   CompletableFuture<Response> handleRequest(
@@ -213,9 +214,7 @@ final class Router {
     }
     long session = parseSession(head);
     CompletableFuture<Caller> authentication =
-        origin.rejection() == null
-            ? authenticateCaller(head)
-            : CompletableFuture.failedFuture(origin.rejection());
+        origin.authentication() == null ? authenticateCaller(head) : origin.authentication();
     BiFunction<Caller, Request, CompletableFuture<Response>> admitter =
         (caller, authenticated) -> {
           connectionLimit.markAuthenticated(channel);

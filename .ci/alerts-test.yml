@@ -142,6 +142,20 @@ tests:
           - {labels: '{alertname="SkywayLogOutputBlocked", severity="warning"}', value: 1}
           - {labels: '{alertname="SkywayClockLag", severity="warning"}', value: 1}
 
+  - name: damaged blocks are reported
+    interval: 1m
+    input_series:
+      - {series: 'up{job="skyway", shard="0", instance="a"}', values: 1x15}
+      - {series: 'skyway_serving{job="skyway", shard="0", instance="a"}', values: 1x15}
+      - {series: 'skyway_repaired_blocks_total{job="skyway", shard="0", instance="a"}', values: 0x5 2x9}
+      - {series: 'skyway_damaged_blocks{job="skyway", shard="0", instance="a"}', values: 1x15}
+    promql_expr_test:
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"}) > bool 0
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="SkywayBlocksDamaged", severity="critical"}', value: 1}
+          - {labels: '{alertname="SkywayBlocksRepaired", severity="warning"}', value: 1}
+
   - name: a host without BBR and UDP is reported
     interval: 1m
     input_series:

@@ -181,6 +181,20 @@ groups:
           summary: "{{ $labels.instance }} rejects peer connections."
           description: "Its log has the reason: another cluster's configuration, or a wrong or expired certificate."
 
+      - alert: SkywayBlocksRepaired
+        expr: increase(skyway_repaired_blocks_total[1d]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has repaired damaged blocks from its peers."
+          description: "No plan is lost. Replace the disk if this recurs."
+
+      - alert: SkywayBlocksDamaged
+        expr: skyway_damaged_blocks > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value }} damaged blocks that no peer has supplied."
+          description: "Bring its peers back. If they run, start this node with a new data directory."
+
       - alert: SkywayUdpBlocked
         expr: skyway_peer_tcp_links > 0
         for: 5m

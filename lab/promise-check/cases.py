@@ -84,6 +84,12 @@ class Cases(EdgeCheck):
         content[100] ^= 1
         path.write_bytes(content)
 
+    def flip_log_bits(self, name):
+        for path in self.cluster.get_data_directory(name).glob("state/log/*.log"):
+            content = bytearray(path.read_bytes())
+            content[20] ^= 1
+            path.write_bytes(content)
+
     def create_command_environment(self, operator):
         token_file = self.directory / f"{operator}.jwt"
         token_file.write_text(self.cluster.tokens[operator])

@@ -168,4 +168,5 @@ class OutageCases(Cases):
         await self.cluster.stop_nodes(self.nodes[:2], signal.SIGTERM)
         for name in self.nodes[:2]:
             self.flip_store_bit(name)
+            self.flip_log_bits(name)
         await self.expect_no_service("two of three disks are corrupt", create_rival(plan))

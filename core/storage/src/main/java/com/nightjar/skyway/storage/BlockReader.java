@@ -1,5 +1,7 @@
 package com.nightjar.skyway.storage;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.LongPredicate;
 import com.nightjar.skyway.model.ArchivedRange;
 import java.io.Closeable;
 import java.io.IOException;
@@ -23,10 +25,14 @@ final class BlockReader implements Closeable {
   private final FileChannel dataChannel;
   private final FileChannel descriptorChannel;
   private final Map<Integer, ByteBuffer> regions = new ConcurrentHashMap<>();
+  private final RepairedBlocks repairedBlocks;
   private volatile long blockCount;
+  private volatile Checkpoint checkpoint = Checkpoint.EMPTY;
+  private volatile LongPredicate repairBlock = _ -> false;
 
   BlockReader(Path directory, Supplier<ArchivedRange> getRemovedRange) throws IOException {
     this.getRemovedRange = getRemovedRange;
+ repairedBlocks = new RepairedBlocks(directory);
     dataFile = directory.resolve(BlockWriter.DATA_FILE_NAME);
     descriptorFile = directory.resolve(BlockWriter.DESCRIPTOR_FILE_NAME);
     dataChannel = FileChannel.open(dataFile, StandardOpenOption.READ);
@@ -35,6 +41,28 @@ final class BlockReader implements Closeable {
 
   void setBlockCount(long blockCount) {
     this.blockCount = blockCount;
+  }
+
+  void setCheckpoint(Checkpoint newCheckpoint) {
+    blockCount = newCheckpoint.blockCount();
+    checkpoint = newCheckpoint;
+  }
+
+  Checkpoint getCheckpoint() {
+    return checkpoint;
+  }
+
+  /** Sets what a read calls with the index of a damaged block. See {@link BlockRepairer}. */
+  void setRepairer(LongPredicate repairer) {
+    repairBlock = repairer;
+  }
+
+  RepairedBlocks getRepairedBlocks() {
+    return repairedBlocks;
+  }
+
+  Path getDataFile() {
+    return dataFile;
   }
 
   long getBlockCount() {
@@ -77,22 +105,52 @@ final class BlockReader implements Closeable {
     return readBlock(readDescriptor(index));
   }
 
-  /** Returns an empty block for one that was freed during the caller's read. */
+  /**
+   * Waits for the repair of a damaged block. Returns an empty block for one that was freed during
+   * the caller's read.
+   */
   PlanBlock readBlock(BlockDescriptor descriptor) {
-    ByteBuffer buffer = ByteBuffer.allocate(descriptor.byteCount());
+    PlanBlock block = findIntactBlock(descriptor);
+    if (block == null && repairBlock.test(findBlockIndex(descriptor.lastPosition()))) {
+      block = findIntactBlock(descriptor);
+    }
     try {
-      if (!DurableFiles.readFully(dataChannel, buffer, descriptor.offset())
-          || DurableFiles.computeChecksum(buffer, 0, buffer.limit()) != descriptor.checksum()) {
-        if (isBlockRemoved(findBlockIndex(descriptor.lastPosition()), getRemovedRange.get())) {
-          return PlanBlock.createEmpty();
-        }
-        throw new CorruptDataException(
-            dataFile, "checksum mismatch in the block at offset " + descriptor.offset());
-      }
+      // A failed read can be transient, and then is no corruption.
+      block = block != null ? block : readOriginal(descriptor);
     } catch (IOException exception) {
       throw new UncheckedIOException("cannot read " + dataFile, exception);
     }
-    return new PlanBlock(buffer.array(), 0, buffer.limit());
+    if (block == null) {
+      throw new CorruptDataException(
+          dataFile, "checksum mismatch in the block at offset " + descriptor.offset());
+    }
+    return block;
+  }
+
+  /** Like {@link #readBlock}, but returns null instead of starting a repair. */
+  @Nullable PlanBlock findIntactBlock(BlockDescriptor descriptor) {
+    try {
+      if (readOriginal(descriptor) instanceof PlanBlock block) {
+        return block;
+      }
+    } catch (IOException _) {
+      // An unreadable block is repaired like one with a wrong checksum.
+    }
+    try {
+      return isBlockRemoved(findBlockIndex(descriptor.lastPosition()), getRemovedRange.get())
+          ? PlanBlock.createEmpty()
+          : repairedBlocks.findBlock(descriptor);
+    } catch (IOException exception) {
+      throw new UncheckedIOException("cannot read a repaired block of " + dataFile, exception);
+    }
+  }
+
+  private @Nullable PlanBlock readOriginal(BlockDescriptor descriptor) throws IOException {
+    ByteBuffer buffer = ByteBuffer.allocate(descriptor.byteCount());
+    return DurableFiles.readFully(dataChannel, buffer, descriptor.offset())
+            && DurableFiles.computeChecksum(buffer, 0, buffer.limit()) == descriptor.checksum()
+        ? new PlanBlock(buffer.array(), 0, buffer.limit())
+        : null;
   }
 
   @Override

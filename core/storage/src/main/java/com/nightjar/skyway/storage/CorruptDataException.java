@@ -6,7 +6,15 @@ import java.nio.file.Path;
 public final class CorruptDataException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
-  public CorruptDataException(Path path, String problem) {
+  private final String path;
+
+ public CorruptDataException(Path path, String problem) {
     super(path + " is corrupt: " + problem);
+    this.path = path.toString();
+  }
+
+  /** Returns whether the damaged file is {@code directory} or lies in it. */
+  public boolean isWithin(Path directory) {
+    return Path.of(path).startsWith(directory);
   }
 }

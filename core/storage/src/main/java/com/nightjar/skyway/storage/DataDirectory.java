@@ -45,7 +45,7 @@ public final class DataDirectory implements Closeable {
 
   static final String LOCK_FILE_NAME = "lock";
   static final String STATE_DIRECTORY_NAME = "state";
-  private static final String SET_ASIDE_PREFIX = "corrupt-";
+  static final String SET_ASIDE_PREFIX = "corrupt-";
 
   /** Holds {@link #getRestoredPosition}, if format 1 restored the directory. */
   private static final String RESTORED_POSITION_KEY = "format_1_restored_position";

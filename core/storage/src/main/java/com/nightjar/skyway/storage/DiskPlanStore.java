@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * appends them to the block files, syncs those, and then commits the checkpoint by one atomic
  * update of the index. See docs/storage.md and journal/plan-store.md.
  *
- * <p>A read of damaged data raises {@link CorruptDataException}, and so does every later open.
+ * <p>A read of damaged data that no peer repairs raises {@link CorruptDataException}, and so does every later open.
  */
 public final class DiskPlanStore implements PlanStore, Closeable {
 
@@ -65,7 +65,9 @@ public final class DiskPlanStore implements PlanStore, Closeable {
   private final AtomicBoolean hasUnflushedStubs = new AtomicBoolean();
   private final PostingCollector postingCollector = new PostingCollector(this);
   private final LatePlans latePlans;
-  private final FilingTimes filingTimes;
+  private final BlockRepairer repairer;
+ private final BlockScrubber scrubber;
+ private final FilingTimes filingTimes;
   private final DeferredAttemptSet deferredAttempts = new DeferredAttemptSet();
 
   /** The checkpoint whose plans are still read from memory. */
@@ -120,9 +122,7 @@ public final class DiskPlanStore implements PlanStore, Closeable {
             index,
             ids,
             stubs,
-            corruption ->
-                failureHandler.accept(
-                    BackgroundWorker.convertFailure(markers.recordCorruption(corruption))));
+            this::reportCorruption);
     this.worker = new BackgroundWorker("store", failureHandler);
     orderedPlans = new OrderedPlans(shardMap, partition, checkpoint, blocks, index, ids, markers);
     this.through = checkpoint.through();
@@ -133,6 +133,9 @@ public final class DiskPlanStore implements PlanStore, Closeable {
             (after, last, limit) ->
                 markers.readChecked(() -> index.listLatePlans(after, last, limit)),
             index.readLateSummaries());
+    repairer = new BlockRepairer(this, blocks, latePlans, id -> shardMap.getHomePartition(id) == partition);
+    blocks.setRepairer(repairer::repairBlock);
+    scrubber = new BlockScrubber(this, blocks, repairer);
     filingTimes = index.readFilingTimes();
     durableAttempts = index.readDeferredAttempts();
     durableAttempts.forEach(deferredAttempts::addAttempt);
@@ -434,6 +437,28 @@ public final class DiskPlanStore implements PlanStore, Closeable {
             0,
             blocks.readDescriptor(blockIndex).offset()
                 - KEPT_PLAN_BYTES * base.range().keptPositions().size());
+  }
+
+  /** Sets where the plans of a damaged block come from. */
+  public void setPeers(PeerStores peers) {
+    repairer.setPeers(peers);
+  }
+
+  public BlockScrubber getScrubber() {
+    return scrubber;
+  }
+
+  /**
+   * Returns the plans for a peer's repair, or null unless all are durable and intact here. It starts
+   * no repair, so two peers never wait for each other. Any thread may call it.
+   */
+  public @Nullable List<DecidedPlan> listPlansForPeer(PeerStores.PlanRange range) {
+    return repairer.listPlans(range);
+  }
+
+  /** Fails the node, whose next start sets the stores aside. */
+  public void reportCorruption(CorruptDataException corruption) {
+    failureHandler.accept(BackgroundWorker.convertFailure(markers.recordCorruption(corruption)));
   }
 
   /** Fails the node, whose next start sets the stores aside. */

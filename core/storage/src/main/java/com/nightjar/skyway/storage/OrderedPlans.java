@@ -64,7 +64,7 @@ final class OrderedPlans {
     openBatch = new PlanBatch(shardMap, partition, checkpoint.through(), checkpoint.summary());
     blockSummary = checkpoint.summary();
     blockThrough = checkpoint.through();
-    blocks.setBlockCount(checkpoint.blockCount());
+ blocks.setCheckpoint(checkpoint);
   }
 
   /** Only the thread that writes may call it. */
@@ -94,7 +94,7 @@ final class OrderedPlans {
   /** Drops the closed batch, whose plans {@code checkpoint} has in its blocks. */
   void releaseBatch(Checkpoint checkpoint) {
     synchronized (batchLock) {
-      blocks.setBlockCount(checkpoint.blockCount());
+      blocks.setCheckpoint(checkpoint);
       blockSummary = checkpoint.summary();
       blockThrough = checkpoint.through();
       spareBuffers = Objects.requireNonNull(closedBatch).releaseBuffers();

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.storage;
 
+import org.jspecify.annotations.Nullable;
 import com.nightjar.skyway.model.Positions;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -12,7 +13,7 @@ import java.util.stream.IntStream;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sets aside a node's closed stores once one of them ends inside the cluster's archive. The log
+ * Sets aside a node's closed stores once one of them is corrupt, or ends inside the cluster's archive. The log
  * stays, because it may hold the last copy of an acknowledged plan.
  */
 public final class OutdatedStores {
@@ -38,15 +39,37 @@ public final class OutdatedStores {
             .toList();
     if (!stores.isEmpty() && isMarked(stores.getLast())) {
       DurableFiles.replaceFile(stateFile, Files.readAllBytes(stores.getLast().resolve(FILE_NAME)));
-      Path target = directory.findUnusedPath(ORIGINALS_PREFIX);
-      DurableFiles.createDirectory(target);
-      for (Path store : stores) {
-        DurableFiles.renameFile(store, target.resolve(store.getFileName()));
-      }
+      Path target = moveStores(stores, directory.findUnusedPath(ORIGINALS_PREFIX));
       LoggerFactory.getLogger(OutdatedStores.class)
           .warn("The stores end inside the archive; moved them to {}", target);
     }
     return Files.exists(stateFile) ? readPosition(stateFile) : Positions.ORIGIN;
+  }
+
+  /**
+   * Moves all stores into a new directory and returns it, if {@code corruption} is in one of them.
+   * Otherwise it returns null.
+   */
+  public static @Nullable Path setCorruptStoresAside(
+      DataDirectory directory, int[] partitions, CorruptDataException corruption) throws IOException {
+    // The corrupt store moves last, so that the next start completes an interrupted move.
+    List<Path> stores =
+        IntStream.of(partitions)
+            .mapToObj(directory::getStoreDirectory)
+            .filter(Files::exists)
+            .sorted(Comparator.comparing(corruption::isWithin))
+            .toList();
+    return !stores.isEmpty() && corruption.isWithin(stores.getLast())
+        ? moveStores(stores, directory.findUnusedPath(DataDirectory.SET_ASIDE_PREFIX))
+        : null;
+  }
+
+  private static Path moveStores(List<Path> stores, Path target) throws IOException {
+    DurableFiles.createDirectory(target);
+    for (Path store : stores) {
+      DurableFiles.renameFile(store, target.resolve(store.getFileName()));
+    }
+    return target;
   }
 
   static void markStore(Path storeDirectory, long requiredPosition) throws IOException {

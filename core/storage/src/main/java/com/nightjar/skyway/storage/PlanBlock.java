@@ -33,8 +33,13 @@ final class PlanBlock {
   }
 
   static PlanBlock createEmpty() {
+    return encodeBlock(StateSummary.EMPTY, List.of());
+  }
+
+  static PlanBlock encodeBlock(StateSummary startSummary, List<DecidedPlan> plans) {
     BinaryWriter writer = new BinaryWriter(32);
-    StateSummary.EMPTY.writeTo(writer);
+    startSummary.writeTo(writer);
+    plans.forEach(plan -> writer.writeSized(plan, DecidedPlan::writeTo));
     return new PlanBlock(writer.getBuffer(), 0, writer.getByteCount());
   }
 

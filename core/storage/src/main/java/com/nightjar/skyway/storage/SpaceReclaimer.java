@@ -122,7 +122,8 @@ final class SpaceReclaimer implements AutoCloseable {
 
   private long freeRange(ArchivedRange range) throws IOException {
     punchBlocks(range);
-    ids.deleteRemovedPlans(range);
+ blocks.getRepairedBlocks().deleteBlocks(position -> blocks.isBlockRemoved(blocks.findBlockIndex(position), range));
+ ids.deleteRemovedPlans(range);
     index.deleteRemovedKeys(range, this::isClosed);
     freedThrough = range.through();
     return freedThrough;

@@ -51,7 +51,8 @@ final class GenerationRuntime {
   private final PeerTransport transport;
   private final long transportId;
   private final DataDirectory dataDirectory;
-  private final LoadedReplica replica;
+  private final StoreRepair storeRepair;
+ private final LoadedReplica replica;
   private final WorkerThreads workers;
   private final ProtocolLoop protocolLoop;
   private final EventLoop bulkLoop;
@@ -75,9 +76,9 @@ final class GenerationRuntime {
     TransportConfig transportConfig = configs.createTransportConfig(layout, config);
     transportId = transportConfig.transportId();
     transport = new PeerTransport(transportConfig, listener);
-    replica =
-        LoadedReplica.load(
-            config, dataDirectory, configs.openRestartFile(layout), transport, failure);
+    storeRepair = new StoreRepair(layout, config, listener);
+ replica = LoadedReplica.load(
+            config, dataDirectory, configs.openRestartFile(layout), transport, storeRepair, failure);
     replica.sequencer().publishRecoveredPosition();
 
     ClusterOrigin origin = configs.getOrigin(layout);
@@ -119,7 +120,11 @@ final class GenerationRuntime {
     return layout;
   }
 
-  long getTransportId() {
+  StoreRepair getStoreRepair() {
+ return storeRepair;
+ }
+
+ long getTransportId() {
     return transportId;
   }
 
@@ -230,6 +235,7 @@ final class GenerationRuntime {
     transport.startAccepting();
     replica.sequencer().startRecovery();
     workers.startThreads();
+ storeRepair.startScrubbing(replica.storesByPartition());
     protocolLoop.getThread().startThread();
   }
 
@@ -283,6 +289,7 @@ final class GenerationRuntime {
   /** Stops the threads, and closes the files unless the node has failed. */
   void stopReplica() throws IOException, InterruptedException {
     transport.stopAccepting();
+ storeRepair.stopRepairs();
     protocolLoop.getThread().stopThread();
     workers.stopThreads();
     bulkLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS).await();

@@ -38,30 +38,40 @@ record LoadedReplica(
     List<Worker> workers,
     SyncProgress syncProgress) {
 
-  /** Loads the state. Corrupt data is moved aside, and the node then recovers from its peers. */
+  /** Loads the state. Corrupt data is moved aside, and the node then recovers from its peers. It keeps an intact log, and so its votes. */
   static LoadedReplica load(
       ReplicaConfig config,
       DataDirectory directory,
       RestartRecordFile restartFile,
       PeerTransport transport,
+      StoreRepair repair,
       FailureLatch failure)
       throws IOException {
-    try {
-      return readCheckedState(config, directory, restartFile, transport, failure);
-    } catch (CorruptDataException corruption) {
-      if (config.getRegionCount() == 1) {
-        throw new IOException(
-            corruption.getMessage() + "; no other region has a copy, so run `skyway salvage`",
-            corruption);
+    for (int attempt = 0; ; attempt++) {
+      try {
+        return readCheckedState(config, directory, restartFile, transport, repair, failure);
+      } catch (CorruptDataException corruption) {
+        // The first attempt can find a damaged store, and the second a damaged log.
+        if (attempt == 2) {
+          throw corruption;
+        }
+        setDataAside(config, directory, corruption);
       }
-      Path movedData = directory.moveDataAside();
-      LoggerFactory.getLogger(LoadedReplica.class)
-          .atError()
-          .addKeyValue("reason", corruption.getMessage())
-          .addKeyValue("moved_to", movedData)
-          .log("the data is corrupt; starting as with an empty disk");
-      return readState(config, directory, restartFile, transport, failure);
     }
+  }
+
+  private static void setDataAside(ReplicaConfig config, DataDirectory directory, CorruptDataException corruption) throws IOException {
+    if (config.getRegionCount() == 1) {
+      throw new IOException(
+          corruption.getMessage() + "; no other region has a copy, so run `skyway salvage`",
+          corruption);
+    }
+    Path movedStores = OutdatedStores.setCorruptStoresAside(directory, config.shardMap().listShardPartitions(config.getShard()), corruption);
+    LoggerFactory.getLogger(LoadedReplica.class)
+        .atError()
+        .addKeyValue("reason", corruption.getMessage())
+        .addKeyValue("moved_to", movedStores != null ? movedStores : directory.moveDataAside())
+        .log(movedStores != null ? "a store is corrupt; keeping the log, and copying the plans from a peer" : "the data is corrupt; starting as with an empty disk");
   }
 
   /** Makes the log and the stores durable, once no thread uses them. */
@@ -79,10 +89,11 @@ record LoadedReplica(
       DataDirectory directory,
       RestartRecordFile restartFile,
       PeerTransport transport,
+      StoreRepair repair,
       FailureLatch failure)
       throws IOException {
     try {
-      return readState(config, directory, restartFile, transport, failure);
+      return readState(config, directory, restartFile, transport, repair, failure);
     } catch (IOException | UncheckedIOException error) {
       try {
         directory.requireReadableState();
@@ -98,6 +109,7 @@ record LoadedReplica(
       DataDirectory directory,
       RestartRecordFile restartFile,
       PeerTransport transport,
+      StoreRepair repair,
       FailureLatch failure)
       throws IOException {
     int[] partitions = config.shardMap().listShardPartitions(config.getShard());
@@ -114,7 +126,8 @@ record LoadedReplica(
                     failure.reportFailure(
                         "cannot write " + directory.getStoreDirectory(partition), error)));
       }
-      int workerCount = new WorkerLayout(config).getWorkerCount();
+      stores.forEach((partition, store) -> store.setPeers(repair.createPeerStores(partition)));
+ int workerCount = new WorkerLayout(config).getWorkerCount();
       SystemEnvironment environment =
           new SystemEnvironment(transport, restartFile, config.nodeIndex(), workerCount);
       StatusRegistry registry =

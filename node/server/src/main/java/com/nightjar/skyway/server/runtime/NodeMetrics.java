@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.runtime;
 
+import com.nightjar.skyway.storage.BlockScrubber;
 import com.nightjar.skyway.engine.EngineStatistics;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Topology;
@@ -108,6 +109,12 @@ final class NodeMetrics {
     addCounter("log.sync.seconds", _ -> current.get().getLog().getStatistics().syncNanos() / 1e9);
     addCounter("log.written.bytes", _ -> current.get().getLog().getStatistics().writtenByteCount());
     addGauge("log.buffered.bytes", _ -> current.get().getLog().getBufferedByteCount());
+  }
+
+  void registerScrub() {
+    addCounter("scrubbed.bytes", _ -> current.get().getStoreRepair().sumCounts(BlockScrubber::getScrubbedByteCount));
+    addCounter("repaired.blocks", _ -> current.get().getStoreRepair().sumCounts(BlockScrubber::getRepairedCount));
+    addGauge("damaged.blocks", _ -> current.get().getStoreRepair().sumCounts(BlockScrubber::getDamagedCount));
   }
 
   /** Adds meters for the counters and histogram buckets that have appeared since the last call. */

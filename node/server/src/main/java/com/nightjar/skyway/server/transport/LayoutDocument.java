@@ -9,7 +9,10 @@ public enum LayoutDocument {
   /** A node of a successor sends a request for a page of the predecessor's plans. */
   HISTORY(-4),
   /** A node that finalizes a cluster version asks for the peer's report, and then for its pin. */
-  VERSION(-5);
+  VERSION(-5),
+
+ /** A node with a damaged block sends a request for its plans. */
+ PLANS(-6);
 
   private final long transportId;
 
@@ -19,7 +22,7 @@ public enum LayoutDocument {
 
   /** Returns whether {@code transportId} names a JSON query, to which releases only add fields. */
   static boolean isVersionIndependent(long transportId) {
-    return transportId < 0 && transportId != HISTORY.transportId;
+    return transportId < 0 && transportId != HISTORY.transportId && transportId != PLANS.transportId;
   }
 
   /** Returns the id in the preamble of such a query. No transport has a negative id. */

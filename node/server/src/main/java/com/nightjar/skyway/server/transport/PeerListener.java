@@ -53,6 +53,8 @@ public final class PeerListener implements AutoCloseable {
   private volatile Consumer<byte[]> offerReceiver = _ -> {};
   private volatile RequestHandler historySource =
       (_, _) -> CompletableFuture.failedFuture(new IOException("the node has no history"));
+  private volatile RequestHandler planSource =
+      (_, _) -> CompletableFuture.failedFuture(new IOException("the node is starting"));
   private volatile RequestHandler versionHandler =
       (_, _) -> CompletableFuture.failedFuture(new IOException("the node is starting"));
   private volatile Supplier<VersionRange> versionSource =
@@ -84,6 +86,16 @@ public final class PeerListener implements AutoCloseable {
   /** Sends {@code request} to the history source of {@code peer}, across generations. */
   public CompletableFuture<byte[]> queryHistory(PeerAddress peer, byte[] request) {
     return layoutQuery.sendQuery(peer, LayoutDocument.HISTORY, request);
+  }
+
+  /** Sets what answers a peer's {@link #queryPlans}. */
+  public void setPlanSource(RequestHandler source) {
+    planSource = source;
+  }
+
+  /** Sends {@code request} to the plan source of {@code peer}. It needs no running transport. */
+  public CompletableFuture<byte[]> queryPlans(PeerAddress peer, byte[] request) {
+    return layoutQuery.sendQuery(peer, LayoutDocument.PLANS, request);
   }
 
   /** Sets this node's versions, and what answers a peer's {@link #queryVersion}. */
@@ -189,7 +201,9 @@ public final class PeerListener implements AutoCloseable {
       layoutQuery.receiveOffer(channel, offerReceiver);
     } else if (kind == LayoutDocument.HISTORY) {
       layoutQuery.answerRequest(channel, historySource);
-    } else if (kind == LayoutDocument.VERSION) {
+    } else if (kind == LayoutDocument.PLANS) {
+ layoutQuery.answerRequest(channel, planSource);
+ } else if (kind == LayoutDocument.VERSION) {
       layoutQuery.answerRequest(channel, versionHandler);
     } else {
       layoutQuery.answerQuery(channel, layoutSource.apply(kind));

@@ -1,0 +1,66 @@
+package com.nightjar.skyway.storage;
+
+import java.nio.file.DirectoryStream;
+import java.util.HexFormat;
+import java.util.function.LongPredicate;
+import com.nightjar.skyway.model.Positions;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The substitutes of damaged blocks, one file for each. Replicas differ in their evidence, so a
+ * substitute may not fit into the block's range of the data file. Thread-safe.
+ */
+final class RepairedBlocks {
+  private final Path directory;
+
+  RepairedBlocks(Path storeDirectory) {
+    directory = storeDirectory.resolve("repaired");
+  }
+
+  /** Returns null if the substitute is missing or damaged. */
+  @Nullable PlanBlock findBlock(BlockDescriptor descriptor) throws IOException {
+    ByteBuffer content;
+    try {
+      content = ByteBuffer.wrap(Files.readAllBytes(getFile(descriptor)));
+    } catch (NoSuchFileException _) {
+      return null;
+    }
+    int byteCount = content.limit() - Integer.BYTES;
+    return byteCount > 0 && content.getInt(byteCount) == DurableFiles.computeChecksum(content, 0, byteCount)
+        ? new PlanBlock(content.array(), 0, byteCount)
+        : null;
+  }
+
+  /** The substitute is durable on return. */
+  synchronized void writeBlock(BlockDescriptor descriptor, PlanBlock block) throws IOException {
+    ByteBuffer content = ByteBuffer.allocate(block.getByteCount() + Integer.BYTES);
+    block.writeTo(content);
+    content.putInt(DurableFiles.computeChecksum(content, 0, block.getByteCount()));
+    DurableFiles.createDirectory(directory);
+    DurableFiles.replaceFile(getFile(descriptor), content.array());
+  }
+
+  /** Deletes the substitutes of the blocks whose last position {@code isRemoved} accepts. */
+  synchronized void deleteBlocks(LongPredicate isRemoved) throws IOException {
+    if (Files.exists(directory)) {
+      try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "[0-9a-f]".repeat(16))) {
+        for (Path file : files) {
+          if (isRemoved.test(HexFormat.fromHexDigitsToLong(file.getFileName().toString()))) {
+            Files.delete(file);
+          }
+        }
+      }
+    }
+  }
+
+  
+
+  private Path getFile(BlockDescriptor descriptor) {
+    return directory.resolve(HexFormat.of().toHexDigits(descriptor.lastPosition()));
+  }
+}

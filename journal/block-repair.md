@@ -1,0 +1,32 @@
+# Repairing damaged blocks
+
+## Problem
+
+One flipped bit in `plans.blocks` on each of two nodes stopped three regions, although every block had two good copies and every log was intact. Nothing read old blocks until a backup did,
+and a node that found damage set its log aside with its stores, and so lost its votes.
+
+## Options
+
+| question | option | assessment |
+|---|---|---|
+| what to fetch | the block's bytes, by checksum | Impossible: replicas end blocks at their own checkpoints, keep different plans as late ones, and store their own evidence |
+| | **the plans of the block's range of positions** | Chosen. The node omits its own late plans |
+| how to check them | trust the peer | A diverged peer, or one that has archived more, would leave a silent gap |
+| | **the summaries at the ends of the intact neighbours** | Chosen. They cover home plans only, so the peer must also have no deferred attempt in the range |
+| where to put them | in place | The peer's evidence can be longer, a bad sector stays bad, and a block and its descriptor do not change atomically |
+| | **a file for each block** | Chosen. Only a read whose checksum fails looks there, so intact reads cost nothing more |
+| how to ask | messages of the replica | They do not flow while a node loads its stores, which is when most damage is found |
+| | **a query on the peer port** | Chosen. It costs a TLS handshake for each repair |
+
+A sector holds parts of up to three blocks, so a repair takes the whole run of damaged neighbours. A peer starts no repair of its own while it answers, so two nodes cannot wait for each other.
+The scrub reads with `O_DIRECT`, because the page cache would hide what the disk holds.
+
+Damage that no peer can supply, in a descriptor or an index, sets only the stores aside. The log's base already makes a node wait for a snapshot when its store is behind.
+
+## Limits
+
+- A partition that reads a damaged block stands still for the repair: a few round trips, or up to 15 s without a peer.
+- The scrub does not read the index, the runs, the stubs or the log. Their checksums are tested when a read or a compaction uses them.
+- A pass over 170 GB takes two days. That figure is calculated.
+- Blocks in a range with a deferred attempt, as during another shard's outage, are not repaired until it is decided.
+- The simulator has no files, so only unit tests and real processes cover this.

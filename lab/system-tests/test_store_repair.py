@@ -1,0 +1,79 @@
+"""Damaged stores on a majority of the nodes."""
+
+import os
+import time
+from pathlib import Path
+
+import pytest
+
+from cluster_harness import Cluster, poll_until, wait_until
+from cluster_harness.scenarios import create_indexed_flight, create_small_cluster
+
+PLAN_COUNT = 120
+
+
+def flip_bit(file: Path, fraction: float) -> None:
+    with file.open("r+b") as stream:
+        offset = int(fraction * file.stat().st_size)
+        os.pwrite(stream.fileno(), bytes([os.pread(stream.fileno(), 1, offset)[0] ^ 1]), offset)
+
+
+def get_store_file(cluster: Cluster, name: str, file_name: str) -> Path:
+    return cluster.get_data_directory(name) / "state/store" / file_name
+
+
+def store_plans(cluster: Cluster) -> str:
+    """Returns the digest, once the plans are in the stores and no longer in the logs."""
+    for index in range(PLAN_COUNT):
+        cluster.submit_plan(create_indexed_flight(f"flight-{index}", index))
+    time.sleep(15)
+    return str(cluster.require_answer("/v1/state?consistency=latest")["digest"])
+
+
+def check_plans(cluster: Cluster, digest: str) -> None:
+    for name in cluster.names:
+        assert cluster.require_answer("/v1/state?consistency=latest", node=name)["digest"] == digest
+        for index in range(0, PLAN_COUNT, 3):
+            cluster.submit_plan(create_indexed_flight(f"flight-{index}", index), node=name)
+    assert cluster.submit_plan(create_indexed_flight("rival", 1), None)["status"] == "excluded"
+
+
+def count_repairs(cluster: Cluster, name: str) -> float:
+    return cluster.read_metrics(name)["skyway_repaired_blocks_total"]
+
+
+@pytest.mark.parametrize("finder", ["scrub", "read", "start"])
+def test_every_node_repairs_a_damaged_block(finder: str) -> None:
+    with create_small_cluster(init_options=["--partitions=1"], is_secure=True) as cluster:
+        digest = store_plans(cluster)
+        damaged_names = cluster.names[:2] if finder == "start" else cluster.names
+        if finder == "start":
+            cluster.terminate_nodes(*damaged_names)
+        for name, fraction in zip(damaged_names, (0.1, 0.5, 0.9), strict=False):
+            flip_bit(get_store_file(cluster, name, "plans.blocks"), fraction)
+
+        if finder == "start":
+            cluster.start_nodes(*damaged_names)
+        elif finder == "scrub":
+            assert poll_until(lambda: all(count_repairs(cluster, name) for name in damaged_names), 45)
+
+        check_plans(cluster, digest)
+        for name in damaged_names:
+            assert count_repairs(cluster, name) == 1
+            assert not list(cluster.get_data_directory(name).glob("corrupt-*"))
+
+
+def test_majority_with_damaged_descriptors_keeps_its_logs_and_recovers() -> None:
+    with create_small_cluster(init_options=["--partitions=1"]) as cluster:
+        digest = store_plans(cluster)
+        damaged_names = cluster.names[:2]
+        for name in damaged_names:
+            flip_bit(get_store_file(cluster, name, "plans.descriptors"), 0.2)
+        wait_until(lambda: all(cluster.processes[name].poll() for name in damaged_names), 45, "the scrubs end the nodes")
+
+        cluster.launch_nodes(*damaged_names)
+
+        assert cluster.poll_until_healthy(timeout_seconds=60), cluster.read_health()
+        check_plans(cluster, digest)
+        for name in damaged_names:
+            assert [path.name for path in cluster.get_data_directory(name).glob("corrupt-1/*")] == ["store"]

@@ -1,0 +1,171 @@
+package com.nightjar.skyway.server.runtime;
+
+import com.nightjar.skyway.api.AnswerJson;
+import com.nightjar.skyway.membership.Layout;
+import com.nightjar.skyway.model.BinaryReader;
+import com.nightjar.skyway.model.BinaryWriter;
+import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.Topology;
+import com.nightjar.skyway.replica.ReplicaConfig;
+import com.nightjar.skyway.server.transport.PeerListener;
+import com.nightjar.skyway.storage.BlockScrubber;
+import com.nightjar.skyway.storage.CorruptDataException;
+import com.nightjar.skyway.storage.DiskPlanStore;
+import com.nightjar.skyway.storage.PeerStores;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/** Scrubs a replica's stores, and exchanges the plans of damaged blocks with its group. Thread-safe. */
+final class StoreRepair {
+  /** Covers a checkpoint of the peers, which serve only durable plans. */
+  private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(15);
+
+  private static final Duration PEER_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+
+  /** With one step a second, a pass over a year of plans takes two days. */
+  private static final Duration STEP_INTERVAL = Duration.ofSeconds(1);
+
+  private static final Duration PASS_INTERVAL = Duration.ofSeconds(20);
+
+  private record Request(UUID layoutId, String nodeName, int partition, PeerStores.PlanRange range) {}
+
+  private final Layout layout;
+  private final String nodeName;
+  private final List<Topology.Node> peers;
+  private final PeerListener listener;
+  private final CountDownLatch stopSignal = new CountDownLatch(1);
+  private final Thread scrubThread = Thread.ofPlatform().name("scrub").daemon().unstarted(this::scrubStores);
+  private volatile Map<Integer, DiskPlanStore> storesByPartition = Map.of();
+
+  StoreRepair(Layout layout, ReplicaConfig config, PeerListener listener) {
+    this.layout = layout;
+    this.listener = listener;
+    List<Topology.Node> nodes = layout.topology().nodes();
+    nodeName = nodes.get(config.nodeIndex()).name();
+    peers =
+        IntStream.range(1, config.getRegionCount())
+            .mapToObj(distance -> nodes.get(config.getPeerNode((config.getRegion() + distance) % config.getRegionCount())))
+            .toList();
+  }
+
+  /** Lets the replicas in {@code generations} answer their peers. */
+  static void startServing(PeerListener listener, Generations generations) {
+    listener.setPlanSource((document, isSender) -> {
+      try {
+        Request request = AnswerJson.parseAnswer(document, Request.class);
+        StoreRepair repair = generations.findReplica(request.layoutId()).orElseThrow().getStoreRepair();
+        if (!repair.layout.hasNode(request.nodeName()) || !isSender.test(request.nodeName())) {
+          throw new IOException("the sender is not node " + request.nodeName());
+        }
+        return CompletableFuture.supplyAsync(() -> repair.encodePlans(request), Thread::startVirtualThread);
+      } catch (IOException | RuntimeException error) {
+        return CompletableFuture.failedFuture(error);
+      }
+    });
+  }
+
+  PeerStores createPeerStores(int partition) {
+    return peers.isEmpty()
+        ? PeerStores.NONE
+        : (range, accept) -> fetchPlans(new Request(layout.id(), nodeName, partition, range), accept);
+  }
+
+  void startScrubbing(Map<Integer, DiskPlanStore> stores) {
+    storesByPartition = stores;
+    scrubThread.start();
+  }
+
+  long sumCounts(ToLongFunction<BlockScrubber> getCount) {
+    return storesByPartition.values().stream().map(DiskPlanStore::getScrubber).mapToLong(getCount).sum();
+  }
+
+  /** No thread uses the stores for a scrub or for a peer after this call. */
+  void stopRepairs() throws InterruptedException {
+    synchronized (this) {
+      stopSignal.countDown();
+    }
+    scrubThread.join();
+  }
+
+  private synchronized byte[] encodePlans(Request request) {
+    DiskPlanStore store = isStopped() ? null : storesByPartition.get(request.partition());
+    List<DecidedPlan> plans = store == null || !store.getDivergence().isEmpty() ? null : store.listPlansForPeer(request.range());
+    if (plans == null) {
+      throw new IllegalStateException("this node cannot supply " + request.range());
+    }
+    BinaryWriter writer = new BinaryWriter(4096);
+    writer.writeList(plans, DecidedPlan::writeTo);
+    return writer.toByteArray();
+  }
+
+  private boolean fetchPlans(Request request, Predicate<List<DecidedPlan>> accept) {
+    long startNanos = System.nanoTime();
+    do {
+      for (Topology.Node peer : peers) {
+        if (queryPeer(peer, request) instanceof byte[] answer
+            && accept.test(new BinaryReader(answer).readList(DecidedPlan::readFrom))) {
+          return true;
+        }
+      }
+    } while (System.nanoTime() - startNanos < FETCH_TIMEOUT.toNanos() && !waitForStop(RETRY_DELAY));
+    return false;
+  }
+
+  private byte @Nullable [] queryPeer(Topology.Node peer, Request request) {
+    return isStopped()
+        ? null
+        : listener
+            .queryPlans(LayoutGossip.createAddress(peer), AnswerJson.formatAnswer(request))
+            .orTimeout(PEER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+            .exceptionally(_ -> null)
+            .join();
+  }
+
+  private void scrubStores() {
+    LinuxScheduler.markBackground();
+    while (!waitForStop(PASS_INTERVAL)) {
+      storesByPartition.values().forEach(this::scrubStore);
+    }
+  }
+
+  private void scrubStore(DiskPlanStore store) {
+    try {
+      boolean continues = !isStopped();
+      while (continues) {
+        continues = store.getScrubber().scrubNextBlocks() && !waitForStop(STEP_INTERVAL);
+      }
+    } catch (CorruptDataException | IOException | UncheckedIOException error) {
+      LoggerFactory.getLogger(StoreRepair.class).error("a scrub has failed", error);
+      // Without a peer, an exit would repair nothing.
+      if (error instanceof CorruptDataException corruption && !peers.isEmpty()) {
+        store.reportCorruption(corruption);
+      }
+    }
+  }
+
+  private boolean waitForStop(Duration timeout) {
+    try {
+      return stopSignal.await(timeout.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      return true;
+    }
+  }
+
+  private boolean isStopped() {
+    return stopSignal.getCount() == 0;
+  }
+}

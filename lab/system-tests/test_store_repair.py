@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from cluster_harness import Cluster, poll_until, wait_until
+from cluster_harness import Cluster, Json, poll_until, wait_until
 from cluster_harness.scenarios import create_indexed_flight, create_small_cluster
 
 PLAN_COUNT = 120
@@ -22,20 +22,21 @@ def get_store_file(cluster: Cluster, name: str, file_name: str) -> Path:
     return cluster.get_data_directory(name) / "state/store" / file_name
 
 
-def store_plans(cluster: Cluster) -> str:
-    """Returns the digest, once the plans are in the stores and no longer in the logs."""
-    for index in range(PLAN_COUNT):
-        cluster.submit_plan(create_indexed_flight(f"flight-{index}", index))
+def store_plans(cluster: Cluster) -> list[tuple[Json, Json]]:
+    """Returns the plans with their verdicts, once they are in the stores and no longer in the logs."""
+    plans = [create_indexed_flight(f"flight-{index}", index) for index in range(PLAN_COUNT)]
+    verdicts = [cluster.submit_plan(plan) for plan in plans]
     time.sleep(15)
-    return str(cluster.require_answer("/v1/state?consistency=latest")["digest"])
+    return list(zip(plans, verdicts, strict=True))
 
 
-def check_plans(cluster: Cluster, digest: str) -> None:
+def check_plans(cluster: Cluster, history: list[tuple[Json, Json]]) -> None:
     for name in cluster.names:
-        assert cluster.require_answer("/v1/state?consistency=latest", node=name)["digest"] == digest
-        for index in range(0, PLAN_COUNT, 3):
-            cluster.submit_plan(create_indexed_flight(f"flight-{index}", index), node=name)
-    assert cluster.submit_plan(create_indexed_flight("rival", 1), None)["status"] == "excluded"
+        for plan, verdict in history[::3]:
+            assert cluster.submit_plan(plan, node=name)["position"] == verdict["position"]
+    assert cluster.submit_plan(history[1][0] | {"reference": "rival"}, None)["status"] == "excluded"
+    states = [cluster.require_answer("/v1/state?consistency=latest", node=name) for name in cluster.names]
+    assert {(state["admitted"], state["digest"]) for state in states} == {(PLAN_COUNT, states[0]["digest"])}
 
 
 def count_repairs(cluster: Cluster, name: str) -> float:
@@ -45,7 +46,7 @@ def count_repairs(cluster: Cluster, name: str) -> float:
 @pytest.mark.parametrize("finder", ["scrub", "read", "start"])
 def test_every_node_repairs_a_damaged_block(finder: str) -> None:
     with create_small_cluster(init_options=["--partitions=1"], is_secure=True) as cluster:
-        digest = store_plans(cluster)
+        history = store_plans(cluster)
         damaged_names = cluster.names[:2] if finder == "start" else cluster.names
         if finder == "start":
             cluster.terminate_nodes(*damaged_names)
@@ -57,7 +58,7 @@ def test_every_node_repairs_a_damaged_block(finder: str) -> None:
         elif finder == "scrub":
             assert poll_until(lambda: all(count_repairs(cluster, name) for name in damaged_names), 45)
 
-        check_plans(cluster, digest)
+        check_plans(cluster, history)
         for name in damaged_names:
             assert count_repairs(cluster, name) == 1
             assert not list(cluster.get_data_directory(name).glob("corrupt-*"))
@@ -65,7 +66,7 @@ def test_every_node_repairs_a_damaged_block(finder: str) -> None:
 
 def test_majority_with_damaged_descriptors_keeps_its_logs_and_recovers() -> None:
     with create_small_cluster(init_options=["--partitions=1"]) as cluster:
-        digest = store_plans(cluster)
+        history = store_plans(cluster)
         damaged_names = cluster.names[:2]
         for name in damaged_names:
             flip_bit(get_store_file(cluster, name, "plans.descriptors"), 0.2)
@@ -74,6 +75,6 @@ def test_majority_with_damaged_descriptors_keeps_its_logs_and_recovers() -> None
         cluster.launch_nodes(*damaged_names)
 
         assert cluster.poll_until_healthy(timeout_seconds=60), cluster.read_health()
-        check_plans(cluster, digest)
+        check_plans(cluster, history)
         for name in damaged_names:
             assert [path.name for path in cluster.get_data_directory(name).glob("corrupt-1/*")] == ["store"]

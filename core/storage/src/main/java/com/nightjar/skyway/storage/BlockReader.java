@@ -1,7 +1,5 @@
 package com.nightjar.skyway.storage;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.LongPredicate;
 import com.nightjar.skyway.model.ArchivedRange;
 import java.io.Closeable;
 import java.io.IOException;
@@ -12,7 +10,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Reads and checks the blocks of a checkpoint. It is thread-safe. */
 final class BlockReader implements Closeable {
@@ -32,7 +32,7 @@ final class BlockReader implements Closeable {
 
   BlockReader(Path directory, Supplier<ArchivedRange> getRemovedRange) throws IOException {
     this.getRemovedRange = getRemovedRange;
- repairedBlocks = new RepairedBlocks(directory);
+    repairedBlocks = new RepairedBlocks(directory);
     dataFile = directory.resolve(BlockWriter.DATA_FILE_NAME);
     descriptorFile = directory.resolve(BlockWriter.DESCRIPTOR_FILE_NAME);
     dataChannel = FileChannel.open(dataFile, StandardOpenOption.READ);

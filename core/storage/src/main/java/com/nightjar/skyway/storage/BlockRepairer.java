@@ -31,7 +31,8 @@ final class BlockRepairer {
   private final AtomicLong repairedCount = new AtomicLong();
   private volatile PeerStores peers = PeerStores.NONE;
 
-  BlockRepairer(PlanStore store, BlockReader blocks, LatePlans latePlans, Predicate<PlanId> isHomePlan) {
+  BlockRepairer(
+      PlanStore store, BlockReader blocks, LatePlans latePlans, Predicate<PlanId> isHomePlan) {
     this.store = store;
     this.blocks = blocks;
     this.latePlans = latePlans;
@@ -63,18 +64,23 @@ final class BlockRepairer {
     if (!isShort(run)) {
       return false;
     }
-    long after = startIndex == 0 ? Positions.ORIGIN : blocks.readDescriptor(startIndex - 1).lastPosition();
-    StateSummary endSummary = next == null ? checkpoint.summary() : next.getSummary(Positions.ORIGIN, isHomePlan);
-    StateSummary startSummary = previous == null ? StateSummary.EMPTY : previous.getSummary(after, isHomePlan);
+    long after =
+        startIndex == 0 ? Positions.ORIGIN : blocks.readDescriptor(startIndex - 1).lastPosition();
+    StateSummary endSummary =
+        next == null ? checkpoint.summary() : next.getSummary(Positions.ORIGIN, isHomePlan);
+    StateSummary startSummary =
+        previous == null ? StateSummary.EMPTY : previous.getSummary(after, isHomePlan);
     return peers.fetchPlans(
-        new PeerStores.PlanRange(after, run.getLast().lastPosition(), store.getBase().range().through()), plans -> writeRun(run, after, startSummary, endSummary, plans));
+        new PeerStores.PlanRange(
+            after, run.getLast().lastPosition(), store.getBase().range().through()),
+        plans -> writeRun(run, after, startSummary, endSummary, plans));
   }
 
   /** See {@link DiskPlanStore#listPlansForPeer}. */
   @Nullable List<DecidedPlan> listPlans(PeerStores.PlanRange range) {
- long after = range.after();
- long through = range.through();
- if ( store.getDurableThrough() < through || blocks.getCheckpoint().through() < through) {
+    long after = range.after();
+    long through = range.through();
+    if (store.getDurableThrough() < through || blocks.getCheckpoint().through() < through) {
       return null;
     }
     List<DecidedPlan> plans = new ArrayList<>();
@@ -92,28 +98,44 @@ final class BlockRepairer {
     }
     latePlans.scanPlans(after, through, _ -> {}, plans::add);
     plans.sort(Comparator.comparingLong(DecidedPlan::position));
- // This check comes last, because an archive can free blocks during the scan.
- return store.getBase().range().through() > Math.max(after, range.archivedThrough()) ? null : plans;
+    // This check comes last, because an archive can free blocks during the scan.
+    return store.getBase().range().through() > Math.max(after, range.archivedThrough())
+        ? null
+        : plans;
   }
 
   /** Returns false, and writes nothing, unless {@code peerPlans} are those of {@code run}. */
   private boolean writeRun(
-      List<BlockDescriptor> run, long after, StateSummary startSummary, StateSummary endSummary, List<DecidedPlan> peerPlans) {
+      List<BlockDescriptor> run,
+      long after,
+      StateSummary startSummary,
+      StateSummary endSummary,
+      List<DecidedPlan> peerPlans) {
     // The peer may have the verdict of an attempt that is still deferred here.
     if (store.getDurableThrough() < run.getLast().lastPosition()) {
       return false;
     }
     ArchivedRange range = store.getBase().range();
     List<DecidedPlan> plans = new ArrayList<>(peerPlans);
-    plans.removeIf(plan -> range.isRemoved(plan.position()) || latePlans.findPlanAtPosition(plan.position()) != null);
-    StateSummary summary = run.getLast().lastPosition() < range.through() ? StateSummary.EMPTY : endSummary.subtractSummary(PlanBlock.encodeBlock(StateSummary.EMPTY, plans).getSummary(Long.MAX_VALUE, isHomePlan));
+    plans.removeIf(plan ->
+        range.isRemoved(plan.position()) || latePlans.findPlanAtPosition(plan.position()) != null);
+    StateSummary summary =
+        run.getLast().lastPosition() < range.through()
+            ? StateSummary.EMPTY
+            : endSummary.subtractSummary(
+                PlanBlock.encodeBlock(StateSummary.EMPTY, plans)
+                    .getSummary(Long.MAX_VALUE, isHomePlan));
     // Only the archive has the removed plans, so a run that overlaps it has no known start.
     if (!summary.equals(startSummary) && (range.isEmpty() || after > range.through())) {
       return false;
     }
     int startIndex = 0;
     for (BlockDescriptor descriptor : run) {
-      int endIndex = (int) BinarySearch.findFirstIndex(plans.size(), index -> plans.get((int) index).position() > descriptor.lastPosition());
+      int endIndex =
+          (int)
+              BinarySearch.findFirstIndex(
+                  plans.size(),
+                  index -> plans.get((int) index).position() > descriptor.lastPosition());
       PlanBlock block = PlanBlock.encodeBlock(summary, plans.subList(startIndex, endIndex));
       try {
         blocks.getRepairedBlocks().writeBlock(descriptor, block);

@@ -90,7 +90,9 @@ public final class BlockScrubber {
   private List<BlockDescriptor> selectNextBlocks() {
     List<BlockDescriptor> descriptors = new ArrayList<>();
     long byteCount = 0;
-    for (int count = 0; count < STEP_BYTES && byteCount < STEP_BYTES && nextIndex < blocks.getBlockCount(); count++) {
+    for (int count = 0;
+        count < STEP_BYTES && byteCount < STEP_BYTES && nextIndex < blocks.getBlockCount();
+        count++) {
       if (!blocks.isBlockRemoved(nextIndex++, store.getBase().range())) {
         descriptors.add(blocks.readDescriptor(nextIndex - 1));
         byteCount += descriptors.getLast().byteCount();
@@ -101,7 +103,8 @@ public final class BlockScrubber {
     return descriptors;
   }
 
-  private List<BlockDescriptor> listDamagedBlocks(List<BlockDescriptor> descriptors) throws IOException {
+  private List<BlockDescriptor> listDamagedBlocks(List<BlockDescriptor> descriptors)
+      throws IOException {
     if (descriptors.isEmpty()) {
       return List.of();
     }
@@ -110,16 +113,25 @@ public final class BlockScrubber {
     try (Arena arena = Arena.ofConfined();
         FileChannel channel = FileChannel.open(blocks.getDataFile(), selectOpenOptions())) {
       ByteBuffer content =
-          arena.allocate(Math.ceilDiv(endOffset - startOffset, ALIGNMENT_BYTES) * ALIGNMENT_BYTES, ALIGNMENT_BYTES).asByteBuffer();
+          arena
+              .allocate(
+                  Math.ceilDiv(endOffset - startOffset, ALIGNMENT_BYTES) * ALIGNMENT_BYTES,
+                  ALIGNMENT_BYTES)
+              .asByteBuffer();
       try {
         var _ = channel.read(content, startOffset);
       } catch (IOException _) {
         // A bad sector fails the whole read.
-        return descriptors.stream().filter(descriptor -> blocks.findIntactBlock(descriptor) == null).toList();
+        return descriptors.stream()
+            .filter(descriptor -> blocks.findIntactBlock(descriptor) == null)
+            .toList();
       }
       return descriptors.stream()
           .filter(descriptor ->
-              DurableFiles.computeChecksum(content.clear(), (int) (descriptor.offset() - startOffset), descriptor.byteCount())
+              DurableFiles.computeChecksum(
+                      content.clear(),
+                      (int) (descriptor.offset() - startOffset),
+                      descriptor.byteCount())
                   != descriptor.checksum())
           .toList();
     }

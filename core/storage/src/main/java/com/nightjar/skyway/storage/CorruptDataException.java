@@ -8,7 +8,7 @@ public final class CorruptDataException extends RuntimeException {
 
   private final String path;
 
- public CorruptDataException(Path path, String problem) {
+  public CorruptDataException(Path path, String problem) {
     super(path + " is corrupt: " + problem);
     this.path = path.toString();
   }

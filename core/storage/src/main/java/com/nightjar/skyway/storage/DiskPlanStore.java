@@ -32,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  * appends them to the block files, syncs those, and then commits the checkpoint by one atomic
  * update of the index. See docs/storage.md and journal/plan-store.md.
  *
- * <p>A read of damaged data that no peer repairs raises {@link CorruptDataException}, and so does every later open.
+ * <p>A read of damaged data that no peer repairs raises {@link CorruptDataException}, and so does
+ * every later open.
  */
 public final class DiskPlanStore implements PlanStore, Closeable {
 
@@ -66,8 +67,8 @@ public final class DiskPlanStore implements PlanStore, Closeable {
   private final PostingCollector postingCollector = new PostingCollector(this);
   private final LatePlans latePlans;
   private final BlockRepairer repairer;
- private final BlockScrubber scrubber;
- private final FilingTimes filingTimes;
+  private final BlockScrubber scrubber;
+  private final FilingTimes filingTimes;
   private final DeferredAttemptSet deferredAttempts = new DeferredAttemptSet();
 
   /** The checkpoint whose plans are still read from memory. */
@@ -115,14 +116,7 @@ public final class DiskPlanStore implements PlanStore, Closeable {
     image = new IndexImage(directory);
     this.stubs = stubs;
     durableStubFlushCount = index.readStubFlushCount();
-    reclaimer =
-        new SpaceReclaimer(
-            directory,
-            blocks,
-            index,
-            ids,
-            stubs,
-            this::reportCorruption);
+    reclaimer = new SpaceReclaimer(directory, blocks, index, ids, stubs, this::reportCorruption);
     this.worker = new BackgroundWorker("store", failureHandler);
     orderedPlans = new OrderedPlans(shardMap, partition, checkpoint, blocks, index, ids, markers);
     this.through = checkpoint.through();
@@ -133,7 +127,9 @@ public final class DiskPlanStore implements PlanStore, Closeable {
             (after, last, limit) ->
                 markers.readChecked(() -> index.listLatePlans(after, last, limit)),
             index.readLateSummaries());
-    repairer = new BlockRepairer(this, blocks, latePlans, id -> shardMap.getHomePartition(id) == partition);
+    repairer =
+        new BlockRepairer(
+            this, blocks, latePlans, id -> shardMap.getHomePartition(id) == partition);
     blocks.setRepairer(repairer::repairBlock);
     scrubber = new BlockScrubber(this, blocks, repairer);
     filingTimes = index.readFilingTimes();
@@ -449,8 +445,8 @@ public final class DiskPlanStore implements PlanStore, Closeable {
   }
 
   /**
-   * Returns the plans for a peer's repair, or null unless all are durable and intact here. It starts
-   * no repair, so two peers never wait for each other. Any thread may call it.
+   * Returns the plans for a peer's repair, or null unless all are durable and intact here. It
+   * starts no repair, so two peers never wait for each other. Any thread may call it.
    */
   public @Nullable List<DecidedPlan> listPlansForPeer(PeerStores.PlanRange range) {
     return repairer.listPlans(range);

@@ -64,7 +64,7 @@ final class OrderedPlans {
     openBatch = new PlanBatch(shardMap, partition, checkpoint.through(), checkpoint.summary());
     blockSummary = checkpoint.summary();
     blockThrough = checkpoint.through();
- blocks.setCheckpoint(checkpoint);
+    blocks.setCheckpoint(checkpoint);
   }
 
   /** Only the thread that writes may call it. */

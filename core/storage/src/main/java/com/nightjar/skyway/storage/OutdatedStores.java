@@ -1,6 +1,5 @@
 package com.nightjar.skyway.storage;
 
-import org.jspecify.annotations.Nullable;
 import com.nightjar.skyway.model.Positions;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -10,11 +9,12 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sets aside a node's closed stores once one of them is corrupt, or ends inside the cluster's archive. The log
- * stays, because it may hold the last copy of an acknowledged plan.
+ * Sets aside a node's closed stores once one of them is corrupt, or ends inside the cluster's
+ * archive. The log stays, because it may hold the last copy of an acknowledged plan.
  */
 public final class OutdatedStores {
   private static final String ORIGINALS_PREFIX = "before-archive-";
@@ -51,7 +51,8 @@ public final class OutdatedStores {
    * Otherwise it returns null.
    */
   public static @Nullable Path setCorruptStoresAside(
-      DataDirectory directory, int[] partitions, CorruptDataException corruption) throws IOException {
+      DataDirectory directory, int[] partitions, CorruptDataException corruption)
+      throws IOException {
     // The corrupt store moves last, so that the next start completes an interrupted move.
     List<Path> stores =
         IntStream.of(partitions)

@@ -1,14 +1,13 @@
 package com.nightjar.skyway.storage;
 
-import java.nio.file.DirectoryStream;
-import java.util.HexFormat;
-import java.util.function.LongPredicate;
-import com.nightjar.skyway.model.Positions;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +30,8 @@ final class RepairedBlocks {
       return null;
     }
     int byteCount = content.limit() - Integer.BYTES;
-    return byteCount > 0 && content.getInt(byteCount) == DurableFiles.computeChecksum(content, 0, byteCount)
+    return byteCount > 0
+            && content.getInt(byteCount) == DurableFiles.computeChecksum(content, 0, byteCount)
         ? new PlanBlock(content.array(), 0, byteCount)
         : null;
   }
@@ -48,7 +48,8 @@ final class RepairedBlocks {
   /** Deletes the substitutes of the blocks whose last position {@code isRemoved} accepts. */
   synchronized void deleteBlocks(LongPredicate isRemoved) throws IOException {
     if (Files.exists(directory)) {
-      try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "[0-9a-f]".repeat(16))) {
+      try (DirectoryStream<Path> files =
+          Files.newDirectoryStream(directory, "[0-9a-f]".repeat(16))) {
         for (Path file : files) {
           if (isRemoved.test(HexFormat.fromHexDigitsToLong(file.getFileName().toString()))) {
             Files.delete(file);
@@ -57,8 +58,6 @@ final class RepairedBlocks {
       }
     }
   }
-
-  
 
   private Path getFile(BlockDescriptor descriptor) {
     return directory.resolve(HexFormat.of().toHexDigits(descriptor.lastPosition()));

@@ -122,8 +122,10 @@ final class SpaceReclaimer implements AutoCloseable {
 
   private long freeRange(ArchivedRange range) throws IOException {
     punchBlocks(range);
- blocks.getRepairedBlocks().deleteBlocks(position -> blocks.isBlockRemoved(blocks.findBlockIndex(position), range));
- ids.deleteRemovedPlans(range);
+    blocks
+        .getRepairedBlocks()
+        .deleteBlocks(position -> blocks.isBlockRemoved(blocks.findBlockIndex(position), range));
+    ids.deleteRemovedPlans(range);
     index.deleteRemovedKeys(range, this::isClosed);
     freedThrough = range.through();
     return freedThrough;

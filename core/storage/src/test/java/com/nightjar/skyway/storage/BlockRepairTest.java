@@ -105,7 +105,11 @@ class BlockRepairTest {
       long fileCount = countRepairedFiles();
       archivePlans(store, 1900);
       assertThat(countRepairedFiles()).isLessThan(fileCount / 2);
-      assertThat(store.listPlansForPeer(new PeerStores.PlanRange(0, plans.get(1500).position(), plans.get(999).position()))).isNull();
+      assertThat(
+              store.listPlansForPeer(
+                  new PeerStores.PlanRange(
+                      0, plans.get(1500).position(), plans.get(999).position())))
+          .isNull();
     }
   }
 
@@ -115,7 +119,9 @@ class BlockRepairTest {
 
   private void archivePlans(DiskPlanStore store, int planCount) {
     long through = plans.get(planCount - 1).position();
-    ArchivedRange range = new ArchivedRange(through, 0, List.of(plans.get(100).position(), plans.get(500).position()));
+    ArchivedRange range =
+        new ArchivedRange(
+            through, 0, List.of(plans.get(100).position(), plans.get(500).position()));
     while (!store.prepareRemoval(range)) {
       LockSupport.parkNanos(1_000_000);
     }
@@ -135,7 +141,8 @@ class BlockRepairTest {
   }
 
   private static void connectStore(DiskPlanStore store, DiskPlanStore peer) {
-    store.setPeers((range, accept) -> peer.listPlansForPeer(range) instanceof List<DecidedPlan> answer && accept.test(answer));
+    store.setPeers((range, accept) ->
+        peer.listPlansForPeer(range) instanceof List<DecidedPlan> answer && accept.test(answer));
   }
 
   private static List<DecidedPlan> listPlans(PlanStore store) {
@@ -161,7 +168,8 @@ class BlockRepairTest {
     }
   }
 
-  private void writeStore(String name, List<DecidedPlan> content, int lateDivisor) throws IOException {
+  private void writeStore(String name, List<DecidedPlan> content, int lateDivisor)
+      throws IOException {
     try (DiskPlanStore store = openStore(name)) {
       content.stream().filter(plan -> !isLate(plan, lateDivisor)).forEach(store::appendPlan);
       content.stream().filter(plan -> isLate(plan, lateDivisor)).forEach(store::insertLatePlan);
@@ -174,6 +182,10 @@ class BlockRepairTest {
   }
 
   private DiskPlanStore openStore(String name) throws IOException {
-    return DiskPlanStore.open(root.resolve(name), StateIdentity.createStandalone(TestPlans.SHARD), TestPlans.SHARD_MAP, _ -> {});
+    return DiskPlanStore.open(
+        root.resolve(name),
+        StateIdentity.createStandalone(TestPlans.SHARD),
+        TestPlans.SHARD_MAP,
+        _ -> {});
   }
 }

@@ -52,7 +52,7 @@ final class GenerationRuntime {
   private final long transportId;
   private final DataDirectory dataDirectory;
   private final StoreRepair storeRepair;
- private final LoadedReplica replica;
+  private final LoadedReplica replica;
   private final WorkerThreads workers;
   private final ProtocolLoop protocolLoop;
   private final EventLoop bulkLoop;
@@ -77,8 +77,14 @@ final class GenerationRuntime {
     transportId = transportConfig.transportId();
     transport = new PeerTransport(transportConfig, listener);
     storeRepair = new StoreRepair(layout, config, listener);
- replica = LoadedReplica.load(
-            config, dataDirectory, configs.openRestartFile(layout), transport, storeRepair, failure);
+    replica =
+        LoadedReplica.load(
+            config,
+            dataDirectory,
+            configs.openRestartFile(layout),
+            transport,
+            storeRepair,
+            failure);
     replica.sequencer().publishRecoveredPosition();
 
     ClusterOrigin origin = configs.getOrigin(layout);
@@ -121,10 +127,10 @@ final class GenerationRuntime {
   }
 
   StoreRepair getStoreRepair() {
- return storeRepair;
- }
+    return storeRepair;
+  }
 
- long getTransportId() {
+  long getTransportId() {
     return transportId;
   }
 
@@ -235,7 +241,7 @@ final class GenerationRuntime {
     transport.startAccepting();
     replica.sequencer().startRecovery();
     workers.startThreads();
- storeRepair.startScrubbing(replica.storesByPartition());
+    storeRepair.startScrubbing(replica.storesByPartition());
     protocolLoop.getThread().startThread();
   }
 
@@ -289,7 +295,7 @@ final class GenerationRuntime {
   /** Stops the threads, and closes the files unless the node has failed. */
   void stopReplica() throws IOException, InterruptedException {
     transport.stopAccepting();
- storeRepair.stopRepairs();
+    storeRepair.stopRepairs();
     protocolLoop.getThread().stopThread();
     workers.stopThreads();
     bulkLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS).await();

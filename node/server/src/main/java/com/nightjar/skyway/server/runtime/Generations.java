@@ -64,7 +64,7 @@ final class Generations {
     }
     replicas = List.copyOf(loaded);
     router = new GenerationRouter(loaded.getFirst().getService());
- StoreRepair.startServing(listener, this);
+    StoreRepair.startServing(listener, this);
     if (loaded.size() > 1) {
       connectSuccessor(loaded.getLast());
     }

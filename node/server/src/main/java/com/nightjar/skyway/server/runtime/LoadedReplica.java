@@ -38,7 +38,10 @@ record LoadedReplica(
     List<Worker> workers,
     SyncProgress syncProgress) {
 
-  /** Loads the state. Corrupt data is moved aside, and the node then recovers from its peers. It keeps an intact log, and so its votes. */
+  /**
+   * Loads the state. Corrupt data is moved aside, and the node then recovers from its peers. It
+   * keeps an intact log, and so its votes.
+   */
   static LoadedReplica load(
       ReplicaConfig config,
       DataDirectory directory,
@@ -60,18 +63,25 @@ record LoadedReplica(
     }
   }
 
-  private static void setDataAside(ReplicaConfig config, DataDirectory directory, CorruptDataException corruption) throws IOException {
+  private static void setDataAside(
+      ReplicaConfig config, DataDirectory directory, CorruptDataException corruption)
+      throws IOException {
     if (config.getRegionCount() == 1) {
       throw new IOException(
           corruption.getMessage() + "; no other region has a copy, so run `skyway salvage`",
           corruption);
     }
-    Path movedStores = OutdatedStores.setCorruptStoresAside(directory, config.shardMap().listShardPartitions(config.getShard()), corruption);
+    Path movedStores =
+        OutdatedStores.setCorruptStoresAside(
+            directory, config.shardMap().listShardPartitions(config.getShard()), corruption);
     LoggerFactory.getLogger(LoadedReplica.class)
         .atError()
         .addKeyValue("reason", corruption.getMessage())
         .addKeyValue("moved_to", movedStores != null ? movedStores : directory.moveDataAside())
-        .log(movedStores != null ? "a store is corrupt; keeping the log, and copying the plans from a peer" : "the data is corrupt; starting as with an empty disk");
+        .log(
+            movedStores != null
+                ? "a store is corrupt; keeping the log, and copying the plans from a peer"
+                : "the data is corrupt; starting as with an empty disk");
   }
 
   /** Makes the log and the stores durable, once no thread uses them. */
@@ -127,7 +137,7 @@ record LoadedReplica(
                         "cannot write " + directory.getStoreDirectory(partition), error)));
       }
       stores.forEach((partition, store) -> store.setPeers(repair.createPeerStores(partition)));
- int workerCount = new WorkerLayout(config).getWorkerCount();
+      int workerCount = new WorkerLayout(config).getWorkerCount();
       SystemEnvironment environment =
           new SystemEnvironment(transport, restartFile, config.nodeIndex(), workerCount);
       StatusRegistry registry =

@@ -1,6 +1,5 @@
 package com.nightjar.skyway.server.runtime;
 
-import com.nightjar.skyway.storage.BlockScrubber;
 import com.nightjar.skyway.engine.EngineStatistics;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Topology;
@@ -10,6 +9,7 @@ import com.nightjar.skyway.replication.ReplicationStatus.StreamStatus;
 import com.nightjar.skyway.server.transport.CongestionControl;
 import com.nightjar.skyway.server.transport.PeerListener;
 import com.nightjar.skyway.server.transport.TransportCounter;
+import com.nightjar.skyway.storage.BlockScrubber;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Meter;
@@ -112,9 +112,15 @@ final class NodeMetrics {
   }
 
   void registerScrub() {
-    addCounter("scrubbed.bytes", _ -> current.get().getStoreRepair().sumCounts(BlockScrubber::getScrubbedByteCount));
-    addCounter("repaired.blocks", _ -> current.get().getStoreRepair().sumCounts(BlockScrubber::getRepairedCount));
-    addGauge("damaged.blocks", _ -> current.get().getStoreRepair().sumCounts(BlockScrubber::getDamagedCount));
+    addCounter(
+        "scrubbed.bytes",
+        _ -> current.get().getStoreRepair().sumCounts(BlockScrubber::getScrubbedByteCount));
+    addCounter(
+        "repaired.blocks",
+        _ -> current.get().getStoreRepair().sumCounts(BlockScrubber::getRepairedCount));
+    addGauge(
+        "damaged.blocks",
+        _ -> current.get().getStoreRepair().sumCounts(BlockScrubber::getDamagedCount));
   }
 
   /** Adds meters for the counters and histogram buckets that have appeared since the last call. */

@@ -47,7 +47,7 @@ final class NodeMonitor implements AutoCloseable {
     metrics.registerStatus();
     metrics.registerTransport(listener);
     metrics.registerLog();
- metrics.registerScrub();
+    metrics.registerScrub();
     metrics.updateStreams();
     repeatCheck(statusThread, GENERATION_INTERVAL, this::shareSpaceBetweenGenerations);
     StatusLogger statusLogger = new StatusLogger(settings.logger());

@@ -27,7 +27,9 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
-/** Scrubs a replica's stores, and exchanges the plans of damaged blocks with its group. Thread-safe. */
+/**
+ * Scrubs a replica's stores, and exchanges the plans of damaged blocks with its group. Thread-safe.
+ */
 final class StoreRepair {
   /** Covers a checkpoint of the peers, which serve only durable plans. */
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(15);
@@ -40,14 +42,16 @@ final class StoreRepair {
 
   private static final Duration PASS_INTERVAL = Duration.ofSeconds(20);
 
-  private record Request(UUID layoutId, String nodeName, int partition, PeerStores.PlanRange range) {}
+  private record Request(
+      UUID layoutId, String nodeName, int partition, PeerStores.PlanRange range) {}
 
   private final Layout layout;
   private final String nodeName;
   private final List<Topology.Node> peers;
   private final PeerListener listener;
   private final CountDownLatch stopSignal = new CountDownLatch(1);
-  private final Thread scrubThread = Thread.ofPlatform().name("scrub").daemon().unstarted(this::scrubStores);
+  private final Thread scrubThread =
+      Thread.ofPlatform().name("scrub").daemon().unstarted(this::scrubStores);
   private volatile Map<Integer, DiskPlanStore> storesByPartition = Map.of();
 
   StoreRepair(Layout layout, ReplicaConfig config, PeerListener listener) {
@@ -57,7 +61,9 @@ final class StoreRepair {
     nodeName = nodes.get(config.nodeIndex()).name();
     peers =
         IntStream.range(1, config.getRegionCount())
-            .mapToObj(distance -> nodes.get(config.getPeerNode((config.getRegion() + distance) % config.getRegionCount())))
+            .mapToObj(distance ->
+                nodes.get(
+                    config.getPeerNode((config.getRegion() + distance) % config.getRegionCount())))
             .toList();
   }
 
@@ -66,11 +72,13 @@ final class StoreRepair {
     listener.setPlanSource((document, isSender) -> {
       try {
         Request request = AnswerJson.parseAnswer(document, Request.class);
-        StoreRepair repair = generations.findReplica(request.layoutId()).orElseThrow().getStoreRepair();
+        StoreRepair repair =
+            generations.findReplica(request.layoutId()).orElseThrow().getStoreRepair();
         if (!repair.layout.hasNode(request.nodeName()) || !isSender.test(request.nodeName())) {
           throw new IOException("the sender is not node " + request.nodeName());
         }
-        return CompletableFuture.supplyAsync(() -> repair.encodePlans(request), Thread::startVirtualThread);
+        return CompletableFuture.supplyAsync(
+            () -> repair.encodePlans(request), Thread::startVirtualThread);
       } catch (IOException | RuntimeException error) {
         return CompletableFuture.failedFuture(error);
       }
@@ -80,7 +88,8 @@ final class StoreRepair {
   PeerStores createPeerStores(int partition) {
     return peers.isEmpty()
         ? PeerStores.NONE
-        : (range, accept) -> fetchPlans(new Request(layout.id(), nodeName, partition, range), accept);
+        : (range, accept) ->
+            fetchPlans(new Request(layout.id(), nodeName, partition, range), accept);
   }
 
   void startScrubbing(Map<Integer, DiskPlanStore> stores) {
@@ -89,7 +98,10 @@ final class StoreRepair {
   }
 
   long sumCounts(ToLongFunction<BlockScrubber> getCount) {
-    return storesByPartition.values().stream().map(DiskPlanStore::getScrubber).mapToLong(getCount).sum();
+    return storesByPartition.values().stream()
+        .map(DiskPlanStore::getScrubber)
+        .mapToLong(getCount)
+        .sum();
   }
 
   /** No thread uses the stores for a scrub or for a peer after this call. */
@@ -102,7 +114,10 @@ final class StoreRepair {
 
   private synchronized byte[] encodePlans(Request request) {
     DiskPlanStore store = isStopped() ? null : storesByPartition.get(request.partition());
-    List<DecidedPlan> plans = store == null || !store.getDivergence().isEmpty() ? null : store.listPlansForPeer(request.range());
+    List<DecidedPlan> plans =
+        store == null || !store.getDivergence().isEmpty()
+            ? null
+            : store.listPlansForPeer(request.range());
     if (plans == null) {
       throw new IllegalStateException("this node cannot supply " + request.range());
     }

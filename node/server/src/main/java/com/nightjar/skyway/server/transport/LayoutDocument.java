@@ -11,8 +11,8 @@ public enum LayoutDocument {
   /** A node that finalizes a cluster version asks for the peer's report, and then for its pin. */
   VERSION(-5),
 
- /** A node with a damaged block sends a request for its plans. */
- PLANS(-6);
+  /** A node with a damaged block sends a request for its plans. */
+  PLANS(-6);
 
   private final long transportId;
 
@@ -22,7 +22,9 @@ public enum LayoutDocument {
 
   /** Returns whether {@code transportId} names a JSON query, to which releases only add fields. */
   static boolean isVersionIndependent(long transportId) {
-    return transportId < 0 && transportId != HISTORY.transportId && transportId != PLANS.transportId;
+    return transportId < 0
+        && transportId != HISTORY.transportId
+        && transportId != PLANS.transportId;
   }
 
   /** Returns the id in the preamble of such a query. No transport has a negative id. */

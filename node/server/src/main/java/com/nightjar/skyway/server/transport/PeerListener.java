@@ -202,8 +202,8 @@ public final class PeerListener implements AutoCloseable {
     } else if (kind == LayoutDocument.HISTORY) {
       layoutQuery.answerRequest(channel, historySource);
     } else if (kind == LayoutDocument.PLANS) {
- layoutQuery.answerRequest(channel, planSource);
- } else if (kind == LayoutDocument.VERSION) {
+      layoutQuery.answerRequest(channel, planSource);
+    } else if (kind == LayoutDocument.VERSION) {
       layoutQuery.answerRequest(channel, versionHandler);
     } else {
       layoutQuery.answerQuery(channel, layoutSource.apply(kind));

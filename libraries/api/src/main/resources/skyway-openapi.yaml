@@ -532,6 +532,19 @@ paths:
           content: {application/json: {schema: {type: object}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/cluster/usage:
+    get:
+      operationId: getUsage
+      summary: Reports this node's utilization and a sample of its traffic, for rebalancing. It needs scope authority, read or configuration.
+      parameters:
+        - {name: seconds, in: query, description: The age of the oldest plans., schema: {type: integer, minimum: 1, maximum: 604800, default: 60}}
+        - {name: limit, in: query, description: The most plans., schema: {type: integer, minimum: 1, maximum: 200000, default: 1000}}
+      responses:
+        "200":
+          description: The report, in a form that may change between releases.
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/grid:
     get:
       operationId: getGrid

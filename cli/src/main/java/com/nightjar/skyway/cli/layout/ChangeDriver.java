@@ -100,10 +100,7 @@ final class ChangeDriver {
     return abortIfShortOfSpace()
         .or(this::waitForNewNodes)
         .or(this::prepareNodes)
-        .or(this::startGroups)
-        .or(this::waitForCopies)
-        .or(this::waitForLayoutFiles)
-        .or(this::announceHandover)
+        .or(this::waitUntilHandoverIsPossible)
         .or(this::drainLeavingNodes)
         .or(this::submitHandover);
   }
@@ -201,6 +198,13 @@ final class ChangeDriver {
         "starting the new groups", recipients.stream().map(Topology.Node::name).toList());
   }
 
+  /** The announcement's lead time passes during the copy. */
+  private Optional<Wait> waitUntilHandoverIsPossible() {
+    Optional<Wait> start = startGroups();
+    Optional<Wait> announcement = announceHandover();
+    return start.or(this::waitForCopies).or(this::waitForLayoutFiles).or(() -> announcement);
+  }
+
   private Optional<Wait> waitForLayoutFiles() {
     return waitForNodes(
         "copy layout.json into the read-only cluster directories of these nodes",
@@ -241,7 +245,7 @@ final class ChangeDriver {
     try {
       return calls.announceHandover(layouts, decidedPosition)
           ? Optional.empty()
-          : Optional.of(new Wait("announcing", "the handover follows in 6 s"));
+          : Optional.of(new Wait("announcing", "the handover follows within 6 s"));
     } catch (RequestException error) {
       return waitAfterError("announcing", error);
     }

@@ -6,7 +6,6 @@ import com.nightjar.skyway.api.JsonInput;
 import com.nightjar.skyway.api.JsonRecords;
 import com.nightjar.skyway.api.LayoutStep;
 import com.nightjar.skyway.api.TopologyJson;
-import com.nightjar.skyway.cli.ConnectionOptions;
 import com.nightjar.skyway.cli.PartitionsOption;
 import com.nightjar.skyway.cli.UsageException;
 import com.nightjar.skyway.client.SkywayClient;
@@ -23,11 +22,14 @@ import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Topology;
+import com.nightjar.skyway.server.admin.UsageService;
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
+import com.nightjar.skyway.sharding.Calibration;
 import com.nightjar.skyway.sharding.ShardBalancer;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -55,16 +57,23 @@ final class ChangeRequest {
 
   @Option(
       names = "--rebalance",
-      description = "Balance the shards by the last 7 days of plans, as a new shard count does.")
+      description =
+          "Balance the shards by the nodes' recent traffic and speed, as a new shard count does.")
   private boolean isRebalanceRequested;
+
+  @Option(
+      names = "--traffic-minutes",
+      paramLabel = "N",
+      description =
+          "The recent traffic that a new shard map is for, up to 7 days. Default: 24 hours.")
+  private int trafficMinutes = MeasuredLoad.DEFAULT_TRAFFIC_MINUTES;
 
   @Mixin private PartitionsOption partitions;
 
   private record CorridorFile(List<AirspaceConfig.CorridorNetwork> corridorNetworks) {}
 
   /** Returns the successor that the options describe, or null if they change nothing. */
-  @Nullable Layout planSuccessor(
-      Layout current, SkywayClient client, ConnectionOptions connection, PrintWriter output)
+  @Nullable Layout planSuccessor(Layout current, SkywayClient client, PrintWriter output)
       throws IOException, InterruptedException {
     if (topologyFile == null && corridorsFile == null && !requestsNewMap()) {
       throw new UsageException("expected --topology, --add-corridors, --rebalance or --partitions");
@@ -86,11 +95,7 @@ final class ChangeRequest {
     long archivedThrough = configuration.getArchive().range().through();
     ShardMap shardMap = addNetworks(current.shardMap(), airspace);
     if (requestsNewMap() || topology.getShardCount() != current.topology().getShardCount()) {
-      connection.requireReadingAll();
-      output.println("Balancing the shards by a sample of the plans.");
-      shardMap =
-          TrafficSampler.sampleTraffic(client, airspace, archivedThrough)
-              .createShardMap(topology, partitions.getPartitionsPerShard());
+      shardMap = balanceShards(current, topology, airspace, client, output);
     }
     LayoutChange change =
         new LayoutChange(
@@ -108,6 +113,42 @@ final class ChangeRequest {
           byteCount);
     }
     return current.createSuccessor(change);
+  }
+
+  private ShardMap balanceShards(
+      Layout current,
+      Topology topology,
+      Airspace airspace,
+      SkywayClient client,
+      PrintWriter output) {
+    PlanValidator.requireRange(
+        "--traffic-minutes", trafficMinutes, 1, UsageService.MAX_SAMPLE_DURATION.toMinutes());
+    MeasuredLoad load =
+        MeasuredLoad.readLoad(client, current.topology(), current.topology().nodes());
+    ShardBalancer balancer =
+        load.sampleTraffic(
+            Duration.ofMinutes(trafficMinutes), ShardBalancer.MAX_SAMPLE_SIZE, airspace);
+    boolean keepsShards =
+        topology.getShardCount() > 1
+            && topology.getShardCount() == current.topology().getShardCount();
+    if (keepsShards && isRebalanceRequested && balancer.countSampledPlans() == 0) {
+      throw RequestException.createInvalid(
+          "the nodes have sampled no plan in the last %d minutes, so there is nothing to balance; raise --traffic-minutes",
+          trafficMinutes);
+    }
+    output.printf(
+        "Balancing the shards by a sample of %d plans from %d of %d nodes.%n",
+        balancer.countSampledPlans(), load.usageByNode().size(), current.topology().nodes().size());
+    Calibration calibration = load.computeCalibration(current.shardMap(), current.airspace());
+    ShardMap map =
+        balancer.createShardMap(topology, partitions.getPartitionsPerShard(), calibration);
+    if (topology.getShardCount() > 1) {
+      LayoutReport.printLoads(
+          balancer.estimateLoad(current.topology(), current.shardMap(), calibration),
+          balancer.estimateLoad(topology, map, calibration),
+          output);
+    }
+    return map;
   }
 
   ChangeRecord createRecord(UUID successorId) {

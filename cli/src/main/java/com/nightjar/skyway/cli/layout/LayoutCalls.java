@@ -177,7 +177,8 @@ final class LayoutCalls {
     return client.callNode(node, LayoutStep.PATH, AnswerJson.formatAnswer(step), JsonNode.class);
   }
 
-  private <T> Map<String, T> callNodes(
+  /** Returns the answers by node name. */
+  static <T> Map<String, T> callNodes(
       List<Topology.Node> nodes,
       Function<Topology.Node, T> call,
       Predicate<RequestException> isIgnored) {

@@ -28,7 +28,7 @@ public final class LayoutCommand {
       name = "change",
       description = {
         "Splits, merges or rebalances shards, adds or removes regions, or adds or extends corridors.",
-        "It needs --cluster with private/, which it updates, and the scopes configuration and read. After an interruption, run it again."
+        "It needs --cluster with private/, which it updates, and the scope configuration. After an interruption, run it again."
       })
   void changeLayout(
       @Mixin ConnectionOptions connection,
@@ -48,9 +48,7 @@ public final class LayoutCommand {
         return;
       }
       if (layouts.successor() == null) {
-        layouts =
-            layouts.withSuccessor(
-                request.planSuccessor(layouts.current(), client, connection, output));
+        layouts = layouts.withSuccessor(request.planSuccessor(layouts.current(), client, output));
         if (layouts.successor() == null) {
           recordResult(directory, layouts, isDryRun, "The cluster already has this layout.");
           return;

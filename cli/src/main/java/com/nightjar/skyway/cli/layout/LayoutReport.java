@@ -6,6 +6,7 @@ import com.nightjar.skyway.membership.Layout;
 import com.nightjar.skyway.membership.LayoutChange;
 import com.nightjar.skyway.model.AirspaceConfig;
 import com.nightjar.skyway.model.Topology;
+import com.nightjar.skyway.sharding.LoadEstimate;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,14 @@ import org.jspecify.annotations.Nullable;
 /** Describes layouts and the progress of a change. */
 final class LayoutReport {
   private LayoutReport() {}
+
+  static void printLoads(LoadEstimate before, LoadEstimate after, PrintWriter output) {
+    output.printf(
+        "By the cost model, the busiest node's load changes by %+.0f%%, and %.0f%% of the plans cross shards instead of %.0f%%.%n",
+        100 * (after.getHighestLoad() / before.getHighestLoad() - 1),
+        100 * after.crossingShare(),
+        100 * before.crossingShare());
+  }
 
   static void printChange(ClusterLayouts layouts, PrintWriter output) {
     Layout current = layouts.current();

@@ -1,12 +1,17 @@
 package com.nightjar.skyway.cli.user;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.nightjar.skyway.cli.ConnectionOptions;
+import com.nightjar.skyway.cli.layout.Bottleneck;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.membership.VersionReport;
+import com.nightjar.skyway.model.Topology;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -16,20 +21,38 @@ import picocli.CommandLine.Mixin;
 @Command(
     name = "status",
     description =
-        "Shows each node's state, and names slow or unreachable regions. Exits with 1 unless all nodes serve.")
+        "Shows each node's state, and names slow or unreachable regions and the bottleneck. Exits with 1 unless all nodes serve.")
 final class ClusterStatusCommand implements Callable<Integer> {
   @Mixin private ConnectionOptions connection;
   @Mixin private Output output;
+
+  private record Answer(@JsonUnwrapped ClusterReport report, @Nullable Bottleneck bottleneck) {}
 
   @Override
   public Integer call() throws IOException {
     try (SkywayClient client = connection.openClient()) {
       ClusterReport report = ClusterReport.collectReport(client);
-      output.printAnswer(report, describeReport(report));
+      Bottleneck bottleneck = Bottleneck.findBottleneck(client, listAnsweringNodes(client, report));
+      List<String> lines = describeReport(report);
+      if (bottleneck != null) {
+        lines.addAll(lines.size() - 1, bottleneck.describeBottleneck());
+      }
+      output.printAnswer(new Answer(report, bottleneck), lines);
       return report.servingCount() == report.nodes().size()
           ? CommandLine.ExitCode.OK
           : CommandLine.ExitCode.SOFTWARE;
     }
+  }
+
+  private static List<Topology.Node> listAnsweringNodes(SkywayClient client, ClusterReport report) {
+    Set<String> names =
+        report.nodes().stream()
+            .filter(node -> node.status() != null)
+            .map(ClusterReport.NodeReport::name)
+            .collect(Collectors.toSet());
+    return client.getCluster().topology().nodes().stream()
+        .filter(node -> names.contains(node.name()))
+        .toList();
   }
 
   private static String formatMillis(@Nullable Long millis) {

@@ -36,6 +36,11 @@ public final class ShardBalancer {
   /** With fewer, the differences between periods would be chance. */
   private static final int MIN_PLANS_PER_PERIOD = 2_000;
 
+  /** About 7 s of search. */
+  private static final long VISITS_PER_LEVEL = 30_000_000;
+
+  private static final long ESTIMATE_VISITS_PER_LEVEL = 8_000_000;
+
   /** The region of plans whose origin is unknown. No region has this name. */
   private static final String UNKNOWN_REGION = "";
 
@@ -47,6 +52,21 @@ public final class ShardBalancer {
 
   public ShardBalancer(Airspace airspace) {
     this.airspace = airspace;
+  }
+
+  /** Returns the sample of the nodes of {@code topology} that {@code usageByNode} names. */
+  public static ShardBalancer fromUsages(
+      Topology topology, Airspace airspace, Map<String, NodeUsage> usageByNode) {
+    ShardBalancer balancer = new ShardBalancer(airspace);
+    usageByNode.forEach((name, usage) -> {
+      String region = topology.nodes().get(topology.findNodeIndex(name)).region();
+      usage.plans().forEach(plan -> balancer.addPlan(region, plan));
+    });
+    return balancer;
+  }
+
+  public int countSampledPlans() {
+    return plansByRegion.values().stream().mapToInt(List::size).sum();
   }
 
   /** Adds a plan to the sample. One without a window, a bare cancellation, has no area. */
@@ -92,7 +112,7 @@ public final class ShardBalancer {
       Traffic traffic = createTraffic(topology, calibration.planRate() * count);
       double[] factors = calibration.listFactors(topology, count);
       return new ShardMapSearch(shardCount * count, airspace, traffic, factors)
-          .findShardMap()
+          .findShardMap(VISITS_PER_LEVEL)
           .groupPartitions(count);
     }
     Map<Integer, Double> weightByZone = new HashMap<>();
@@ -128,6 +148,27 @@ public final class ShardBalancer {
         loads.stream().map(DoubleSummaryStatistics::getAverage).toList(),
         loads.stream().map(DoubleSummaryStatistics::getMax).toList(),
         model.getCrossingShare());
+  }
+
+  /**
+   * Returns the share of the highest load under {@code map} that a new map would remove. Half of
+   * the sample finds that map and the other half judges both, so chance does not count as a gain.
+   */
+  public double estimateRebalanceGain(Topology topology, ShardMap map, Calibration calibration) {
+    List<ShardBalancer> halves = List.of(new ShardBalancer(airspace), new ShardBalancer(airspace));
+    listPlans()
+        .forEach(
+            sampled -> halves.get(random.nextInt(2)).addPlan(sampled.region(), sampled.plan()));
+    ShardMap newMap =
+        new ShardMapSearch(
+                map.shardCount(),
+                airspace,
+                halves.getFirst().createTraffic(topology, calibration.planRate()),
+                calibration.listFactors(topology, 1))
+            .findShardMap(ESTIMATE_VISITS_PER_LEVEL);
+    double newLoad = halves.getLast().estimateLoad(topology, newMap, calibration).getHighestLoad();
+    double oldLoad = halves.getLast().estimateLoad(topology, map, calibration).getHighestLoad();
+    return Math.max(0, 1 - newLoad / oldLoad);
   }
 
   private List<RegionalPlan> listPlans() {

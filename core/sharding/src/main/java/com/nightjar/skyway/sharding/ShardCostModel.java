@@ -11,7 +11,7 @@ final class ShardCostModel {
   private static final double BASE_CORES = 0.3;
 
   /** At the home node: parsing the request, and answering it. */
-  private static final double REQUEST_SECONDS = 60e-6;
+  static final double REQUEST_SECONDS = 60e-6;
 
   /** At each node whose stream gets the entry. */
   private static final double APPEND_SECONDS = 12e-6;

@@ -27,8 +27,6 @@ final class ShardMapSearch {
   /** The start temperature of a level, for each share of all plans that a group may have. */
   private static final double TEMPERATURE_FACTOR = 0.5;
 
-  private static final long MAX_VISITS_PER_LEVEL = 30_000_000;
-
   /** It ends the search of a small sample early. */
   private static final long MAX_VISITS_PER_FLOW = 10_000;
 
@@ -55,20 +53,21 @@ final class ShardMapSearch {
 
   /**
    * Returns a map with one partition for each shard. It is hashed if the sample has too few zones.
+   * {@code maxVisitsPerLevel} bounds the work.
    */
-  ShardMap findShardMap() {
+  ShardMap findShardMap(long maxVisitsPerLevel) {
     if (planRateByZone.size() < shardCount) {
       return hashedMap;
     }
     planRateByZone.keySet().forEach(zone -> shardByZone.put(zone, hashedMap.getShard(zone)));
     SplittableRandom random = new SplittableRandom(1);
     for (double groupShare : GROUP_SHARES) {
-      annealLevel(groupShare / shardCount, random);
+      annealLevel(groupShare / shardCount, maxVisitsPerLevel, random);
     }
     return createShardMap();
   }
 
-  private void annealLevel(double maxGroupShare, RandomGenerator random) {
+  private void annealLevel(double maxGroupShare, long maxVisitCount, RandomGenerator random) {
     List<List<Integer>> groups = new ArrayList<>();
     addGroups(List.copyOf(planRateByZone.keySet()), 1, maxGroupShare * totalRate, groups);
     Map<Integer, Integer> groupByZone = new HashMap<>();
@@ -84,7 +83,7 @@ final class ShardMapSearch {
     new ShardAnnealer(model, shardByGroup, flows)
         .runAnnealing(
             TEMPERATURE_FACTOR * maxGroupShare,
-            Math.min(MAX_VISITS_PER_LEVEL, MAX_VISITS_PER_FLOW * flows.size()),
+            Math.min(maxVisitCount, MAX_VISITS_PER_FLOW * flows.size()),
             random);
     groupByZone.forEach((zone, group) -> shardByZone.put(zone, shardByGroup[group]));
   }

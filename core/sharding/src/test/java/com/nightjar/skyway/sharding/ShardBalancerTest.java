@@ -179,6 +179,52 @@ class ShardBalancerTest {
     }
   }
 
+  /** Node 0 receives all plans, also those of the other shards, and is therefore the busiest. */
+  @Test
+  void findsSlowAndSmallNodesButNotBusyOnes() {
+    Topology topology = createTopology(1, 4);
+    ShardMap map =
+        new ShardMap(
+            4,
+            List.of(getZone(1), getZone(2), getZone(3)),
+            ShardMap.createHashed(1, AIRSPACE).networkZones());
+    List<SampledPlan> plans =
+        IntStream.range(0, 4)
+            .mapToObj(index -> new SampledPlan(0, List.of(getZone(index)), 60 * 2_000))
+            .toList();
+
+    Calibration calibration =
+        Calibration.measure(
+            topology,
+            map,
+            AIRSPACE,
+            Map.of(
+                "seattle0", new NodeUsage(4, 0.84, 0.5, 60, plans),
+                "seattle1", new NodeUsage(4, 0.36, 0.2, 60, List.of()),
+                "seattle2", new NodeUsage(4, 0.72, 0.4, 60, List.of()),
+                "seattle3", new NodeUsage(2, 0.36, 0.2, 60, List.of())));
+
+    assertThat(topology.nodes())
+        .map(node -> Math.round(10 * calibration.getSlowness(node.name())))
+        .containsExactly(10L, 10L, 20L, 20L);
+  }
+
+  @Test
+  void estimatesGainOnlyForMapThatDoesNotSuitTraffic() {
+    Topology topology = createTopology(1, 2);
+    Calibration calibration = Calibration.createUniform(topology);
+    cells.forEach(cell -> addPlans(900, cell));
+    ShardMap unevenMap =
+        new ShardMap(2, List.of(getZone(0)), ShardMap.createHashed(1, AIRSPACE).networkZones());
+
+    assertThat(balancer.estimateRebalanceGain(topology, unevenMap, calibration))
+        .isBetween(0.35, 0.41);
+    assertThat(
+            balancer.estimateRebalanceGain(
+                topology, balancer.createShardMap(topology, null), calibration))
+        .isLessThan(0.05);
+  }
+
   @Test
   void countsPlansInTheRegionThatSentThem() {
     Topology topology = createTopology(2, 1);

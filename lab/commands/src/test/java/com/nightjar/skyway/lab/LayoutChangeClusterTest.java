@@ -78,6 +78,8 @@ final class LayoutChangeClusterTest {
       Topology.Node node = target.topology().nodes().getFirst();
       assertThatThrownBy(() -> client.callNode(node, LayoutStep.PATH, step, Object.class))
           .hasMessageContaining("expected scope configuration");
+      assertThatThrownBy(() -> client.callNode(node, "/v1/cluster/usage", null, Object.class))
+          .hasMessageContaining("expected scope read");
     }
   }
 
@@ -88,7 +90,9 @@ final class LayoutChangeClusterTest {
     String killedName = cluster.getName(1, 0);
     cluster.runUnderLoad(() -> {
       assertThat(runCommand(0, "layout", "change", "--dry-run", command[2], command[3]))
-          .contains("shards: 2", "new nodes");
+          .contains(
+              "shards: 2", "new nodes", "from 3 of 3 nodes", "the busiest node's load changes by -")
+          .doesNotContain("a sample of 0 plans");
       assertThat(cluster.clusterDirectory.resolve("layout.json")).doesNotExist();
 
       cluster.runLayoutCommand(1, Map.of(NEW_NODES, INTERRUPT_COMMAND), command);
@@ -111,6 +115,8 @@ final class LayoutChangeClusterTest {
     });
     cluster.verifyHistories();
     assertThat(cluster.openTarget().topology().getShardCount()).isEqualTo(2);
+    assertThat(runCommand(0, "cluster", "status"))
+        .containsPattern("bottleneck: \\S+ uses [1-9][0-9]*% of its capacity");
     waitUntil(() -> Files.notExists(cluster.getDataDirectory(killedName).resolve("state")));
   }
 

@@ -3,6 +3,7 @@ package com.nightjar.skyway.server.configuration;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.server.cluster.Lineage;
 import com.nightjar.skyway.server.security.ApiSecurity;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param originPosition the end of the history that the cluster took over from a predecessor
  * @param datagramBytesSource returns the size of a full datagram to each peer, or 0 for TCP
  * @param security null in an insecure cluster
+ * @param sampleFile keeps the sample of the traffic across restarts, unless it is null
  * @param eventLoopCount the most threads that parse requests
  * @param idleTimeout how long a client may take to send a request or to accept a part of an answer
  */
@@ -25,6 +27,7 @@ public record ApiConfig(
     String nodeName,
     String listenHost,
     @Nullable ApiSecurity security,
+    @Nullable Path sampleFile,
     int eventLoopCount,
     Duration idleTimeout) {
 
@@ -36,7 +39,8 @@ public record ApiConfig(
       Supplier<Map<String, Integer>> datagramBytesSource,
       String nodeName,
       String listenHost,
-      @Nullable ApiSecurity security) {
+      @Nullable ApiSecurity security,
+      Path sampleFile) {
     this(
         layouts,
         originPosition,
@@ -45,6 +49,7 @@ public record ApiConfig(
         nodeName,
         listenHost,
         security,
+        sampleFile,
         Integer.getInteger(
             "skyway.api.threads", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4)),
         Duration.ofMinutes(2));

@@ -51,6 +51,7 @@ public final class PlanService {
   private final ConfigurationService configurations;
   private final RetentionGuard retention;
   private final LayoutService layouts;
+  private final TrafficMeter traffic;
   private final VerdictResponses responses;
 
   public PlanService(
@@ -60,6 +61,7 @@ public final class PlanService {
       AdmissionGate admission,
       ConfigurationService configurations,
       LayoutService layouts,
+      TrafficMeter traffic,
       MeterRegistry registry) {
     this.airspace = airspace;
     this.admission = admission;
@@ -68,6 +70,7 @@ public final class PlanService {
     this.replica = replica;
     this.salvage = salvage;
     this.layouts = layouts;
+    this.traffic = traffic;
     retention = new RetentionGuard(replica, configurations, layouts);
     responses = new VerdictResponses(salvage, airspace, replica, registry);
   }
@@ -155,6 +158,10 @@ public final class PlanService {
         caller,
         RequestCost.estimatePlan(
             plan, submission.zones().length, current.getConfig().slotSeconds()));
+    // The home zone of any other plan comes from an id that nobody has checked yet.
+    if (!plan.reservations().isEmpty() || !plan.constraints().isEmpty()) {
+      traffic.recordPlan(encoded.id().getHomeZone(), submission.zones());
+    }
     PriorityCheck.startCheck(admission, replica, context, plan);
     CompletableFuture<?> zoneCheck = salvage.startFilingCheck(context, plan, encoded);
     CompletableFuture<?> check = startCheck(context, plan, encoded.id());

@@ -162,6 +162,7 @@ final class Endpoints {
               .statuses()
               .collectStatuses(request.head().getHeader(HttpHeaderNames.AUTHORIZATION))
               .thenApplyAsync(Endpoints::createSuccess, services.workers());
+      case GET_USAGE -> layouts.getUsage(context.caller(), request);
       case GET_IDENTITY -> returnJson(AnswerJson.formatAnswer(describeCaller(context.caller())));
       case GET_GRID -> getGrid(request, context);
       case GET_STATUS -> returnJson(AnswerJson.formatAnswer(services.statuses().getStatus()));

@@ -4,10 +4,12 @@ import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.ClusterAnswer;
 import com.nightjar.skyway.api.LayoutStep;
 import com.nightjar.skyway.membership.Layout;
+import com.nightjar.skyway.server.admin.UsageService;
 import com.nightjar.skyway.server.cluster.Lineage;
 import com.nightjar.skyway.server.configuration.LayoutService;
 import com.nightjar.skyway.server.security.Caller;
 import com.nightjar.skyway.server.service.ApiServices;
+import com.nightjar.skyway.sharding.NodeUsage;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import java.nio.ByteBuffer;
 import java.util.Map;
@@ -19,9 +21,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The endpoints that report and change the layout. It is thread-safe. */
 final class LayoutEndpoints {
+  private static final int DEFAULT_SAMPLE_SIZE = 1000;
+
   private record ClusterDocument(UUID layoutId, Lineage lineage, ByteBuffer json) {}
 
   private final LayoutService layouts;
+  private final UsageService usage;
   private final String nodeName;
   private final Supplier<Lineage> lineage;
   private final Executor workers;
@@ -29,6 +34,7 @@ final class LayoutEndpoints {
 
   LayoutEndpoints(ApiServices services) {
     layouts = services.config().layouts();
+    usage = services.usage();
     nodeName = services.config().nodeName();
     lineage = services.config().lineageSource();
     workers = services.workers();
@@ -68,6 +74,15 @@ final class LayoutEndpoints {
     caller.authorizeLayoutChange();
     return CompletableFuture.supplyAsync(
         () -> Response.createJson(200, layouts.readProgress()), workers);
+  }
+
+  CompletableFuture<Response> getUsage(Caller caller, Request request) {
+    caller.authorizeReadingUsage();
+    return usage
+        .measureUsage(
+            request.getLongParameter("seconds", NodeUsage.MEASURED_SECONDS),
+            request.getLongParameter("limit", DEFAULT_SAMPLE_SIZE))
+        .thenApplyAsync(answer -> Response.createJson(200, answer), workers);
   }
 
   CompletableFuture<Response> runStep(Caller caller, Request request) {

@@ -56,6 +56,7 @@ enum Route {
   GET_ROUTING("POST", "/v1/routing"),
   GET_CLUSTER("GET", "/v1/cluster"),
   GET_CLUSTER_STATUS("GET", "/v1/cluster/status"),
+  GET_USAGE("GET", "/v1/cluster/usage", "seconds", "limit"),
   GET_LAYOUTS("GET", LayoutStep.PATH),
   RUN_LAYOUT_STEP("POST", LayoutStep.PATH),
   GET_LAYOUT_PROGRESS("GET", LayoutStep.PATH + "/progress"),

@@ -150,7 +150,8 @@ final class NodeConfigs {
         listener::getDatagramBytesByPeer,
         settings.nodeName(),
         getListenHost(getNode(layouts.getServingLayout())),
-        loadApiSecurity());
+        loadApiSecurity(),
+        settings.dataDirectory().resolve("traffic-sample.json"));
   }
 
   /** Adopts changed certificates, token keys and issuers. Any thread may call it. */

@@ -139,6 +139,11 @@ public record Caller(
     requireScope(scopes.contains(Scope.CONFIGURATION), Scope.CONFIGURATION, "the layout");
   }
 
+  /** A node's usage shows where all operators fly. */
+  public void authorizeReadingUsage() {
+    requireScope(mayReadConfiguration(), Scope.READ, "the usage");
+  }
+
   public void authorizeAdministration() {
     requireScope(isAuthority(), Scope.AUTHORITY, "an operator's statement");
   }

@@ -7,6 +7,7 @@ import com.nightjar.skyway.server.admin.NodeRecoveryService;
 import com.nightjar.skyway.server.admin.PlanRateMeter;
 import com.nightjar.skyway.server.admin.QuarantineService;
 import com.nightjar.skyway.server.admin.StatusService;
+import com.nightjar.skyway.server.admin.UsageService;
 import com.nightjar.skyway.server.admission.AdmissionGate;
 import com.nightjar.skyway.server.admission.RequestCost;
 import com.nightjar.skyway.server.closure.ClosureService;
@@ -62,6 +63,7 @@ public record ApiServices(
     QuarantineService quarantine,
     NodeRecoveryService recovery,
     StatusService statuses,
+    UsageService usage,
     BufferBudget bufferBudget,
     ResponseBudget responseBudget,
     ReadScheduler scheduler,
@@ -113,9 +115,17 @@ public record ApiServices(
     ConfigurationService configurations =
         new ConfigurationService(config.layouts(), security, replica, calls, workers);
     SalvageGuard salvage = new SalvageGuard(config, replica, calls);
+    UsageService usage = new UsageService(config.sampleFile());
     PlanService plans =
         new PlanService(
-            salvage, airspace, calls, admission, configurations, config.layouts(), registry);
+            salvage,
+            airspace,
+            calls,
+            admission,
+            configurations,
+            config.layouts(),
+            usage.getTraffic(),
+            registry);
     ListingService listings = new ListingService(airspace, calls);
     SubmissionMetrics submissions = new SubmissionMetrics(registry);
     ReadService reads = new ReadService(salvage, airspace, config, calls, configurations, analyses);
@@ -149,6 +159,7 @@ public record ApiServices(
         new QuarantineService(airspace, calls, listings, plans),
         new NodeRecoveryService(replica, config.layouts()),
         new StatusService(config, replica, plans, submissions, workers),
+        usage,
         bufferBudget,
         new ResponseBudget(bufferBudget),
         scheduler,
@@ -200,6 +211,7 @@ public record ApiServices(
   @Override
   public void close() {
     statuses.close();
+    usage.close();
     schedulerThread.shutdownNow();
     workers.close();
     analysisWorkers.close();

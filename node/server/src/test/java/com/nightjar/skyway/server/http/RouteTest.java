@@ -12,6 +12,7 @@ class RouteTest {
         .containsExactlyInAnyOrder(
             Route.GET_CLUSTER,
             Route.GET_CLUSTER_STATUS,
+            Route.GET_USAGE,
             Route.GET_LAYOUTS,
             Route.RUN_LAYOUT_STEP,
             Route.GET_LAYOUT_PROGRESS,

@@ -88,6 +88,7 @@ public final class TestServer implements AutoCloseable {
             node.name(),
             node.host(),
             security,
+            null,
             2,
             idleTimeout);
     server =

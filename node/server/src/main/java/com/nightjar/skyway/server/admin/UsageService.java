@@ -1,0 +1,129 @@
+package com.nightjar.skyway.server.admin;
+
+import com.nightjar.skyway.api.AnswerJson;
+import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.server.filing.TrafficMeter;
+import com.nightjar.skyway.sharding.NodeUsage;
+import com.nightjar.skyway.sharding.SampledPlan;
+import com.nightjar.skyway.sharding.ShardBalancer;
+import com.nightjar.skyway.storage.DurableFiles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Measures this node's traffic and utilization, from which commands rebalance the shards. See
+ * journal/measured-load.md. It is thread-safe.
+ */
+public final class UsageService implements AutoCloseable {
+  public static final Duration MAX_SAMPLE_DURATION = Duration.ofDays(7);
+  private static final Path TASK_DIRECTORY = Path.of("/proc/self/task");
+  private static final int READING_INTERVAL_SECONDS = 5;
+  private static final int SAVE_INTERVAL_SECONDS = 300;
+
+  private final TrafficMeter traffic = new TrafficMeter(System::currentTimeMillis);
+  private final long startMillis = System.currentTimeMillis();
+  private final ScheduledExecutorService thread =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("usage").daemon().factory());
+
+  /** The last minute's readings, oldest first. Only {@link #thread} uses them. */
+  private final Deque<ThreadUsage> readings = new ArrayDeque<>();
+
+  private long savedMillis;
+
+  /** {@code sampleFile} keeps the sample across restarts. */
+  public UsageService(@Nullable Path sampleFile) {
+    var _ =
+        thread.scheduleWithFixedDelay(
+            this::addReading, 0, READING_INTERVAL_SECONDS, TimeUnit.SECONDS);
+    if (sampleFile != null) {
+      thread.execute(() -> loadSample(sampleFile));
+      var _ =
+          thread.scheduleWithFixedDelay(
+              () -> saveSample(sampleFile),
+              SAVE_INTERVAL_SECONDS,
+              SAVE_INTERVAL_SECONDS,
+              TimeUnit.SECONDS);
+    }
+  }
+
+  public TrafficMeter getTraffic() {
+    return traffic;
+  }
+
+  /** Yields the usage, with at most {@code maxPlanCount} plans of the last {@code seconds}. */
+  public CompletableFuture<NodeUsage> measureUsage(long seconds, long maxPlanCount) {
+    PlanValidator.requireRange("seconds", seconds, 1, MAX_SAMPLE_DURATION.toSeconds());
+    PlanValidator.requireRange("limit", maxPlanCount, 1, ShardBalancer.MAX_SAMPLE_SIZE);
+    return CompletableFuture.supplyAsync(() -> createUsage(seconds, (int) maxPlanCount), thread);
+  }
+
+  @Override
+  public void close() {
+    thread.shutdown();
+  }
+
+  private NodeUsage createUsage(long seconds, int maxPlanCount) {
+    int processorCount = Runtime.getRuntime().availableProcessors();
+    ThreadUsage.Demand demand = readThreads().computeDemand(readings.getFirst(), processorCount);
+    long nowMillis = System.currentTimeMillis();
+    List<SampledPlan> plans = traffic.listPlans(nowMillis - 1000 * seconds);
+    long firstMillis =
+        plans.isEmpty() ? startMillis : Math.min(startMillis, plans.getFirst().timeMillis());
+    return new NodeUsage(
+        processorCount,
+        demand.totalCores(),
+        demand.busiestThreadCores(),
+        Math.min((double) seconds, (double) (nowMillis - firstMillis) / 1000),
+        SampledPlan.resamplePlans(plans, maxPlanCount, ThreadLocalRandom.current()));
+  }
+
+  private void addReading() {
+    readings.addLast(readThreads());
+    if (readings.size() > NodeUsage.MEASURED_SECONDS / READING_INTERVAL_SECONDS) {
+      readings.removeFirst();
+    }
+  }
+
+  private static ThreadUsage readThreads() {
+    try {
+      return ThreadUsage.readUsage(TASK_DIRECTORY, System.nanoTime());
+    } catch (IOException error) {
+      throw new UncheckedIOException("cannot read " + TASK_DIRECTORY, error);
+    }
+  }
+
+  private void loadSample(Path file) {
+    savedMillis = startMillis;
+    try {
+      traffic.restoreLevels(
+          AnswerJson.MAPPER.readValue(Files.readAllBytes(file), SampledPlan[][].class));
+    } catch (IOException _) {
+      // New traffic replaces an absent or damaged sample.
+    }
+  }
+
+  private void saveSample(Path file) {
+    long nowMillis = System.currentTimeMillis();
+    try {
+      if (!traffic.listPlans(savedMillis).isEmpty()) {
+        DurableFiles.replaceFile(file, AnswerJson.formatAnswer(traffic.copyLevels()));
+        savedMillis = nowMillis;
+      }
+    } catch (IOException _) {
+      // The node reports a full or failed disk elsewhere, and the next interval tries again.
+    }
+  }
+}

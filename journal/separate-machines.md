@@ -29,3 +29,13 @@ those with the most stolen time. [Idle polling](idle-polling.md) follows that up
 ## Twelve machines, third run
 
 **Question.** That period is the checkpoints'. How does a thread of low priority delay verdicts on a machine with idle cores? And how long does a restart with the index image take there, under load?
+
+Commit 0ec98965, seed 812, single runs, not verified. The hosts were busier: 0.75 to 1.0 stolen cores on the mean machine, 2.4 on the worst, and up to 3.9 on a generator's, which was then 100 ms late at p99.
+
+- **A checkpoint was a burst.** Dallas's four store threads ran at once, for 1.2 CPU seconds in 1.5 s, beside 2.9 cores of other work. Its deciding threads then waited twice as long as they ran, and its commits took 120 to 600 ms instead of 90 to 115.
+  A low priority does not prevent that. One likely reason is that each checkpoint fills 100 MB of new page cache.
+- **New memory is slow there.** A first touch took 1.9 to 4.2 s for each GiB, in stalls of up to 16 ms, against 0.05 to 0.1 s for memory that had just been freed. The guest returns free pages to its host within seconds.
+- Young pauses were 11 to 17 ms, and 40 to 67 once Dallas had a backlog. I blamed the promotion of the store's batches, but their buffers are already reused. Five collector threads on four processors were another suspect.
+- The p99 at 40,000/s was 2,517 ms, and a second load had 1.5% refused. At 25,000/s a restart with 4.5 million plans served after 20 s, and an empty disk with 5.5 million after 78 s.
+
+A node's partitions now write their checkpoints in turn.

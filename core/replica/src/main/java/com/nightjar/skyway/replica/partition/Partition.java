@@ -66,6 +66,7 @@ public final class Partition {
   private final StoredVerdictPoll verdictPoll;
   private final QuorumProbe probe;
   private final DigestMonitor digests;
+  private final long checkpointPhaseMicros;
   private long checkpointPeriod;
   private boolean isEvaluating;
   private boolean hasDeferredWork;
@@ -86,6 +87,7 @@ public final class Partition {
       Counters counters) {
     this.config = config;
     this.id = id;
+    checkpointPhaseMicros = computeCheckpointPhaseMicros(config, id);
     this.store = store;
     this.registry = registry;
     this.counters = counters;
@@ -346,10 +348,18 @@ public final class Partition {
             health.getBacklog().isFull()));
   }
 
-  /** Regions take turns, so that a checkpoint never slows a majority at once. */
+  /**
+   * Regions take turns, so that checkpoints never slow a majority at once. So do a node's
+   * partitions, which would otherwise occupy all its processors. See journal/separate-machines.md.
+   */
+  private static long computeCheckpointPhaseMicros(ReplicaConfig config, int id) {
+    int[] partitions = config.shardMap().listShardPartitions(config.getShard());
+    return CHECKPOINT_INTERVAL_MICROS * config.getRegion() / config.getRegionCount()
+        + CHECKPOINT_INTERVAL_MICROS * (id - partitions[0]) / partitions.length;
+  }
+
   private void requestDueCheckpoint() {
-    long phaseMicros = CHECKPOINT_INTERVAL_MICROS * config.getRegion() / config.getRegionCount();
-    long period = (health.getClockMicros() + phaseMicros) / CHECKPOINT_INTERVAL_MICROS;
+    long period = (health.getClockMicros() + checkpointPhaseMicros) / CHECKPOINT_INTERVAL_MICROS;
     if (period != checkpointPeriod) {
       checkpointPeriod = period;
       store.requestCheckpoint();

@@ -115,10 +115,12 @@ class Version:
         flown = parse_seconds(request["as_of"]) - max(start, self.amended_seconds)
         return -shift > max(flown, 0) and start + shift + tolerance_seconds < now_seconds
 
-    def may_refuse(self, request: Record, now_seconds: float) -> bool:
-        """Returns whether the manual gives a reason for 400."""
+    def has_passed_deadline(self, request: Record, now_seconds: float) -> bool:
+        """Returns whether the amendment has a filing deadline before now_seconds."""
+        if not self.content["reservations"]:
+            return False
         route, as_of = self.apply_request("", request).route, parse_seconds(request["as_of"])
-        if not self.content["reservations"] or self.is_late_request(request, now_seconds):
+        if self.is_late_request(request, now_seconds):
             return True
         if "release_after" in request:
             # An as_of before that of the version reserves passed slots again, as a flight that has ended.
@@ -126,9 +128,16 @@ class Version:
             return is_earlier and 0 < get_end_seconds(route) < now_seconds
         if get_end_seconds(route) < now_seconds or self.states_unflown_route(request, now_seconds):
             return True
+        is_new_take_off = "reservations" in request and "starts_in_air" not in request
+        return is_new_take_off and as_of < get_start_seconds(route) // SLOT_SECONDS * SLOT_SECONDS < now_seconds
+
+    def may_refuse(self, request: Record, now_seconds: float) -> bool:
+        """Returns whether the manual gives a reason for 400."""
+        if not self.content["reservations"] or self.has_passed_deadline(request, now_seconds):
+            return True
         if "starts_in_air" in request:
             start = get_start_seconds(request["reservations"])
             return not get_start_seconds(self.route) < start <= get_end_seconds(self.route)
-        if "reservations" in request:
-            return as_of < get_start_seconds(route) // SLOT_SECONDS * SLOT_SECONDS < now_seconds
-        return self.may_be_in_air and request.get("shift_seconds", 0) > 0 and get_start_seconds(route) > as_of
+        is_delay_in_air = self.may_be_in_air and request.get("shift_seconds", 0) > 0
+        route = self.apply_request("", request).route
+        return is_delay_in_air and get_start_seconds(route) > parse_seconds(request["as_of"])

@@ -403,7 +403,7 @@ class Checker:
 
     def is_late_request(self, event):
         if target := self.versions.get(event.get("amended_id")):
-            return target.may_refuse(event["body"], self.get_wall_seconds(event["time"] + 1))
+            return target.has_passed_deadline(event["body"], self.get_wall_seconds(event["time"] + 1))
         return self.is_late_withdrawal(event["plan"], event["time"] + 1)
 
     def check_windows(self):

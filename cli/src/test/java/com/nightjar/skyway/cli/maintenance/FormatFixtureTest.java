@@ -231,10 +231,11 @@ class FormatFixtureTest {
             Long.numberOfTrailingZeros(flight.reservations().getFirst().layerMask()),
             Instant.EPOCH.until(now).toNanos());
     PlanId id = client.submitPlan(flight).id();
+    id = client.amendPlan(id, AmendRequest.ofShift(now, 90).withExit(exit)).id();
+    assertThat(client.readPlan(id).active()).isTrue();
     for (AmendRequest request :
         List.of(
-            AmendRequest.ofShift(now, 90).withExit(exit),
-            AmendRequest.ofDiversion(now, flight.reservations())
+            AmendRequest.ofDiversion(now, client.readPlan(id).plan().reservations())
                 .withExit(exit.withCurrent(exit.getOrigin())),
             AmendRequest.ofRelease(now, now.minusSeconds(300)))) {
       id = client.amendPlan(id, request).id();

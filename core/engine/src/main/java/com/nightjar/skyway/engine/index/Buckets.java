@@ -26,6 +26,12 @@ final class Buckets {
    */
   private static final int BASE_SMALL_SIZE = 96;
 
+  /**
+   * From this size of the arena on, that limit is doubled. It saves a sixth of the memory for a
+   * twentieth more time. See journal/index-size.md.
+   */
+  private static final long LARGE_ARENA_BYTES = 384 << 20;
+
   private static final long LARGE_FLAG = Long.MIN_VALUE;
   private static final int LANE_SUMS = 1;
 
@@ -47,8 +53,11 @@ final class Buckets {
 
   private static final int PREFETCHED_RUN_COUNT = 16;
 
-  /** A large bucket's next run is the first of these that small ones have freed, or the last. */
-  private static final int[] RUN_CAPACITIES = {BASE_SMALL_SIZE, 128};
+  /** The capacity of a large bucket's first runs, which holds any entry, and of its later ones. */
+  private static final int SHORT_RUN_SIZE = 72;
+
+  private static final int LONG_RUN_SIZE = 128;
+  private static final int SHORT_RUN_COUNT = 4;
 
   private final WordArena arena;
   private final IntPredicate isRemoved;
@@ -290,9 +299,13 @@ final class Buckets {
 
   private void makeSpace(long[] rows, int row, int entrySize, int units) {
     int minCapacity = Runs.getSize(rows[row]) + entrySize;
-    if (!isLarge(rows, row) && minCapacity <= Math.min(units * BASE_SMALL_SIZE, MAX_RUN_SIZE)) {
+    int maxSize = units * BASE_SMALL_SIZE * (arena.getByteCount() < LARGE_ARENA_BYTES ? 1 : 2);
+    if (!isLarge(rows, row) && minCapacity <= Math.min(maxSize, MAX_RUN_SIZE)) {
       moveRun(rows, row, getSmallCapacity(minCapacity));
-    } else {
+      return;
+    }
+    purgeRun(rows, row, getOpenRunIndex(rows, row));
+    if (!Runs.hasSpace(rows[row], entrySize)) {
       sealRun(rows, row);
     }
   }
@@ -320,14 +333,8 @@ final class Buckets {
     } else {
       arena.freeRun(rows[row]);
     }
-    int address = WordArena.NULL;
-    int capacity = 0;
-    for (int index = 0; address == WordArena.NULL && index < RUN_CAPACITIES.length; index++) {
-      capacity = RUN_CAPACITIES[index];
-      address = arena.reuseRun(capacity);
-    }
-    address = address == WordArena.NULL ? arena.allocateRun(capacity) : address;
-    rows[row] = LARGE_FLAG | Runs.createRun(address, 0, capacity);
+    int capacity = getOpenRunIndex(rows, row) < SHORT_RUN_COUNT ? SHORT_RUN_SIZE : LONG_RUN_SIZE;
+    rows[row] = LARGE_FLAG | Runs.createRun(arena.allocateRun(capacity), 0, capacity);
     rows[row + OPEN_LANES] = 0;
   }
 

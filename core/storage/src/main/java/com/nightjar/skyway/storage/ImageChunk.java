@@ -1,7 +1,9 @@
 package com.nightjar.skyway.storage;
 
 import com.nightjar.skyway.model.IndexRecords;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +27,9 @@ record ImageChunk(
   /** The version and a CRC32C of the rest, the number of words, and the first four components. */
   static final int HEADER_BYTES = 6 * Long.BYTES;
 
+  /** It exceeds the words of any chunk, and bounds what a damaged header makes a load allocate. */
+  private static final int MAX_SIZE = 4 << 20;
+
   private static final long HASH_MULTIPLIER = 0x9e3779b97f4a7c15L;
 
   static long addToHash(long hash, BlockDescriptor descriptor) {
@@ -32,9 +37,10 @@ record ImageChunk(
     return (Long.rotateLeft(mixed, 29) ^ descriptor.checksum()) * HASH_MULTIPLIER;
   }
 
-  /** Returns the size of the chunk that starts {@code buffer}, unchecked. */
-  static long peekByteCount(ByteBuffer buffer) {
-    return HEADER_BYTES + buffer.getLong(Long.BYTES) * Long.BYTES;
+  /** Returns the size of the chunk at {@code offset}, or 0 if its header is implausible. */
+  static int peekByteCount(ByteBuffer buffer, int offset) {
+    long size = buffer.order(ByteOrder.LITTLE_ENDIAN).getLong(offset + Long.BYTES);
+    return size < 0 || size > MAX_SIZE ? 0 : getByteCount((int) size);
   }
 
   /**
@@ -42,7 +48,7 @@ record ImageChunk(
    * version.
    */
   static @Nullable ImageChunk decodeChunk(ByteBuffer buffer, long[] words) {
-    if (buffer.getInt(0) != IndexRecords.VERSION
+    if (buffer.order(ByteOrder.LITTLE_ENDIAN).getInt(0) != IndexRecords.VERSION
         || buffer.getInt(Integer.BYTES) != computeChecksum(buffer)) {
       return null;
     }
@@ -54,15 +60,27 @@ record ImageChunk(
     return chunk;
   }
 
+  /** Returns the size with the padding that direct I/O needs. */
   int getByteCount() {
-    return HEADER_BYTES + (endOffset - startOffset) * Long.BYTES;
+    return getByteCount(endOffset - startOffset);
+  }
+
+  private static int getByteCount(int size) {
+    return LogFrame.roundUpToBlock(HEADER_BYTES + size * Long.BYTES);
   }
 
   /** Fills a {@code buffer} of {@link #getByteCount} bytes. */
   void encodeChunk(ByteBuffer buffer) {
-    buffer.putInt(IndexRecords.VERSION).putInt(0).putLong(endOffset - startOffset);
+    buffer
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .putInt(IndexRecords.VERSION)
+        .putInt(0)
+        .putLong(endOffset - startOffset);
     buffer.putLong(firstBlock).putLong(endBlock).putLong(blockHash).putLong(minEndSeconds);
     buffer.asLongBuffer().put(words, startOffset, endOffset - startOffset);
+    MemorySegment.ofBuffer(buffer)
+        .asSlice((long) (endOffset - startOffset) * Long.BYTES)
+        .fill((byte) 0);
     buffer.putInt(Integer.BYTES, computeChecksum(buffer)).rewind();
   }
 

@@ -6,7 +6,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,15 +25,13 @@ import org.slf4j.LoggerFactory;
  * Keeps the {@link IndexRecords} of the stored blocks, so that a load need not decode them. It is
  * only a cache: a load computes whatever is missing, damaged or not made from the present blocks. A
  * file has consecutive {@link ImageChunk}s, and is named after its first block. One thread uses the
- * image at a time. See journal/index-image.md.
+ * image at a time. Its I/O is direct, because only a start reads it, and new pages of the page
+ * cache are slow on a virtual machine. See journal/index-image.md.
  */
 final class IndexImage implements Closeable {
   static final String DIRECTORY_NAME = "image";
 
   private static final long MAX_FILE_BYTES = 64 << 20;
-
-  /** A sync follows this many bytes, so that the log never waits behind a large write. */
-  private static final long SYNC_BYTES = 1 << 20;
 
   /** The bounds of a file's records. */
   private static final class FileSummary {
@@ -56,7 +53,6 @@ final class IndexImage implements Closeable {
   private final Path directory;
   private final Map<Path, FileSummary> summaryByFile = new HashMap<>();
   private ByteBuffer buffer = ByteBuffer.allocate(0);
-  private long[] readWords = {};
 
   // The file that is being written.
   private @Nullable FileChannel output;
@@ -78,12 +74,13 @@ final class IndexImage implements Closeable {
   void readChunks(Predicate<ImageChunk> visitor) {
     close();
     summaryByFile.clear();
+    ImageReader reader = new ImageReader();
     for (Path file : listFiles()) {
       FileSummary summary = new FileSummary();
       long offset = 0;
-      try (FileChannel channel =
-          FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
-        while (readChunk(channel, offset) instanceof ImageChunk chunk && visitor.test(chunk)) {
+      try (FileChannel channel = LogSegment.openForWriting(file, StandardOpenOption.READ)) {
+        while (reader.readChunk(channel, offset) instanceof ImageChunk chunk
+            && visitor.test(chunk)) {
           summary.addChunk(chunk);
           offset += chunk.getByteCount();
         }
@@ -140,11 +137,11 @@ final class IndexImage implements Closeable {
         output = startFile(chunk.firstBlock());
       }
       Objects.requireNonNull(summaryByFile.get(outputFile)).addChunk(chunk);
-      chunk.encodeChunk(resizeBuffer(chunk.getByteCount()));
-      DurableFiles.writeFully(output, buffer, outputBytes);
-      if (outputBytes % SYNC_BYTES + chunk.getByteCount() >= SYNC_BYTES) {
-        output.force(false);
+      if (buffer.capacity() < chunk.getByteCount()) {
+        buffer = LogFrame.allocateAligned(2 * chunk.getByteCount());
       }
+      chunk.encodeChunk(buffer.clear().limit(chunk.getByteCount()));
+      DurableFiles.writeFully(output, buffer, outputBytes);
       outputBytes += chunk.getByteCount();
       nextBlock = chunk.endBlock();
     } catch (IOException failure) {
@@ -183,29 +180,6 @@ final class IndexImage implements Closeable {
     }
   }
 
-  private @Nullable ImageChunk readChunk(FileChannel channel, long offset) throws IOException {
-    if (!DurableFiles.readFully(channel, resizeBuffer(ImageChunk.HEADER_BYTES), offset)) {
-      return null;
-    }
-    long byteCount = ImageChunk.peekByteCount(buffer);
-    if (byteCount < ImageChunk.HEADER_BYTES
-        || byteCount > Math.min(MAX_FILE_BYTES, channel.size() - offset)
-        || !DurableFiles.readFully(channel, resizeBuffer((int) byteCount), offset)) {
-      return null;
-    }
-    if (readWords.length < byteCount / Long.BYTES) {
-      readWords = new long[buffer.capacity() / Long.BYTES];
-    }
-    return ImageChunk.decodeChunk(buffer, readWords);
-  }
-
-  private ByteBuffer resizeBuffer(int byteCount) {
-    if (buffer.capacity() < byteCount) {
-      buffer = ByteBuffer.allocateDirect(byteCount + byteCount / 2).order(ByteOrder.LITTLE_ENDIAN);
-    }
-    return buffer.clear().limit(byteCount);
-  }
-
   private FileChannel startFile(long firstBlock) throws IOException {
     close();
     Files.createDirectories(directory);
@@ -214,7 +188,7 @@ final class IndexImage implements Closeable {
     // A file of that name may be open in readChunks, so it is replaced and not truncated.
     Files.deleteIfExists(outputFile);
     summaryByFile.put(outputFile, new FileSummary());
-    return FileChannel.open(outputFile, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+    return LogSegment.openForWriting(Files.createFile(outputFile));
   }
 
   private void deleteFile(Path file) {

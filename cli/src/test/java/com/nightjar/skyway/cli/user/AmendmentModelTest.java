@@ -3,6 +3,7 @@ package com.nightjar.skyway.cli.user;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.api.ListedPlan;
+import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.cli.CommandResult;
@@ -10,6 +11,7 @@ import com.nightjar.skyway.client.ClientConfig;
 import com.nightjar.skyway.client.InactivePlanException;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.AmendRequest;
+import com.nightjar.skyway.model.Amendment;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.FlightStarts;
@@ -25,6 +27,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -38,6 +41,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -138,6 +142,7 @@ class AmendmentModelTest {
               Window.ofSeconds(now.getEpochSecond() - 600, now.getEpochSecond() + 600));
       PlanId originalId = client.submitPlan(createFlight("outage", List.of(remote))).id();
       PlanId id = client.amendPlan(originalId, AmendRequest.ofDiversion(now, route)).id();
+      PlanId airborneId = submitAirborneVersion(client, remote, now);
       for (int region : List.of(0, 1, 2)) {
         killNode(1, region);
       }
@@ -151,8 +156,18 @@ class AmendmentModelTest {
       }
 
       assertThat(client.confirmClearance(id).cleared()).isTrue();
+      assertThat(cluster.runAs("acme", "amend", airborneId.toString(), "--shift-s=90").exitCode())
+          .isZero();
       assertThat(cluster.runAs("acme", "cancel", id.toString()).exitCode()).isZero();
     }
+  }
+
+  /** Returns a version that began 10 minutes ago in shard 0, of a flight that had {@code remote}. */
+  private static PlanId submitAirborneVersion(SkywayClient client, Reservation remote, Instant now) {
+    List<Reservation> route = createRoute(now.getEpochSecond() - 600, new Random(1), 1);
+    List<Reservation> firstRoute = Stream.concat(Stream.of(remote), route.stream()).toList();
+    PlanId originalId = client.submitPlan(createFlight("airborne", firstRoute)).id();
+    return client.amendPlan(originalId, AmendRequest.ofDiversion(now, route)).id();
   }
 
   private void assertVersionsEqualModel(
@@ -245,27 +260,50 @@ class AmendmentModelTest {
     } catch (InactivePlanException error) {
       recordAdmission(request, error.getId());
     } catch (RequestException error) {
-      Instant validFrom =
-          Instant.EPOCH.plusNanos(
-              FlightStarts.getClearanceNanos(
-                  client.readPlan(request.target()).plan().findFlightWindow().startNanos()));
-      boolean isLate =
-          request.body().asOf().isBefore(validFrom)
-              && validFrom.isBefore(client.readServiceTime().plusSeconds(1));
-      String expectedReasons =
-          switch (request.body().change()) {
-            case AmendRequest.Shift shift ->
-                shift.seconds() < 0 ? "at most the time flown" : "divert it instead";
-            case AmendRequest.Diversion diversion
-                when Leg.of(diversion.reservations().getFirst()).start() + SLOT_SECONDS
-                    <= client.readServiceTime().getEpochSecond() ->
-                "which has passed";
-            default -> "makes that route a take-off";
-          };
-      assertThat(error)
-          .hasMessageFindingMatch(expectedReasons + (isLate ? "|may have been cleared" : ""));
+      assertThat(listValidRefusals(client, request))
+          .as("%s for %s", error, request)
+          .anyMatch(reason -> error.getMessage().contains(reason));
       rejectedRequests.add(request);
     }
+  }
+
+  /** Returns a part of the message of each 400 that the manual permits for {@code request}. */
+  private static List<String> listValidRefusals(SkywayClient client, Request request) {
+    PlanAnswer target = client.readPlan(request.target());
+    long asOf = request.body().asOf().getEpochSecond();
+    long now = client.readServiceTime().getEpochSecond() + 1;
+    long validFrom =
+        target.plan().findFlightWindow().getStartSeconds() - FlightStarts.CLEARANCE_LEAD.toSeconds();
+    long start = Leg.of(Collections.min(Amendment.listRoute(target.plan()))).start();
+    Map<String, Boolean> isValidByReason =
+        switch (request.body().change()) {
+          case AmendRequest.Release _ -> Map.of();
+          case AmendRequest.Shift(long seconds) -> {
+            long knownSince =
+                target.plan().options().amendment() == null
+                    ? start
+                    : Math.max(start, target.filedAt().getEpochSecond() + 1);
+            yield Map.of(
+                "at most the time flown",
+                -seconds > Math.max(0, asOf - knownSince) && start + seconds < now,
+                "divert it instead",
+                seconds > 0 && start + seconds > asOf,
+                "may have been cleared",
+                asOf < validFrom && validFrom <= now);
+          }
+          case AmendRequest.Diversion diversion -> {
+            long newStart = Leg.of(diversion.reservations().getFirst()).start();
+            long begun = Math.max(start, newStart / SLOT_SECONDS * SLOT_SECONDS);
+            yield Map.of(
+                "which has passed",
+                newStart + SLOT_SECONDS <= now,
+                "makes that route a take-off",
+                asOf < begun && begun <= now,
+                "may have been cleared",
+                asOf < validFrom && validFrom <= now);
+          }
+        };
+    return isValidByReason.keySet().stream().filter(isValidByReason::get).toList();
   }
 
   private void recordAdmission(Request request, PlanId id) {

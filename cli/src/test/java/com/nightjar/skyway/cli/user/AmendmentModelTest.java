@@ -162,8 +162,11 @@ class AmendmentModelTest {
     }
   }
 
-  /** Returns a version that began 10 minutes ago in shard 0, of a flight that had {@code remote}. */
-  private static PlanId submitAirborneVersion(SkywayClient client, Reservation remote, Instant now) {
+  /**
+   * Returns a version that began 10 minutes ago in shard 0, of a flight that had {@code remote}.
+   */
+  private static PlanId submitAirborneVersion(
+      SkywayClient client, Reservation remote, Instant now) {
     List<Reservation> route = createRoute(now.getEpochSecond() - 600, new Random(1), 1);
     List<Reservation> firstRoute = Stream.concat(Stream.of(remote), route.stream()).toList();
     PlanId originalId = client.submitPlan(createFlight("airborne", firstRoute)).id();
@@ -273,7 +276,8 @@ class AmendmentModelTest {
     long asOf = request.body().asOf().getEpochSecond();
     long now = client.readServiceTime().getEpochSecond() + 1;
     long validFrom =
-        target.plan().findFlightWindow().getStartSeconds() - FlightStarts.CLEARANCE_LEAD.toSeconds();
+        target.plan().findFlightWindow().getStartSeconds()
+            - FlightStarts.CLEARANCE_LEAD.toSeconds();
     long start = Leg.of(Collections.min(Amendment.listRoute(target.plan()))).start();
     Map<String, Boolean> isValidByReason =
         switch (request.body().change()) {

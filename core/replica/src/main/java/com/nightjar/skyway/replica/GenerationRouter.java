@@ -70,6 +70,11 @@ public final class GenerationRouter implements ReplicaService {
   }
 
   @Override
+  public void followSuccessor(long positionMicros) {
+    getCurrent().followSuccessor(positionMicros);
+  }
+
+  @Override
   public void submitStatement(OperatorStatement statement) {
     // A statement about a disk names an incarnation, so only one generation takes it.
     Generations current = generations;

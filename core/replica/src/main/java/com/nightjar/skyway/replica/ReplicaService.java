@@ -25,6 +25,9 @@ public interface ReplicaService {
   /** Passes an operator's statement to the node's replicator. */
   void submitStatement(OperatorStatement statement);
 
+  /** Reports a time that the position clock of the next generation has reached. */
+  void followSuccessor(long positionMicros);
+
   /** Starts on the requests made so far. Without this call they wait for up to a flush interval. */
   default void flushRequests() {}
 

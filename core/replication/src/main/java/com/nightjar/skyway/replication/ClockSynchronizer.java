@@ -30,7 +30,9 @@ final class ClockSynchronizer {
   private final List<StreamReplica> streams;
   private final long[] offsets;
 
-  /** The highest position clock that another shard has reported since the last flush. */
+  /**
+   * The highest position clock that another shard or generation has reported since the last flush.
+   */
   private long reachedMicros;
 
   /** The time that an operator has stated during this recovery. */
@@ -64,6 +66,10 @@ final class ClockSynchronizer {
         && clock.position.canStepTo(floorMicros - clock.getNowMicros(), getTargetOffsetMicros())) {
       clock.floor.raiseFloor(floorMicros);
     }
+  }
+
+  void followSuccessor(long positionMicros) {
+    reachedMicros = Math.max(reachedMicros, positionMicros);
   }
 
   void followPredecessor(long positionMicros) {

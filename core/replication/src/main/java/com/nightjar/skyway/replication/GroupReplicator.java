@@ -127,6 +127,11 @@ final class GroupReplicator implements Replicator {
   }
 
   @Override
+  public void followSuccessor(long positionMicros) {
+    synchronizer.followSuccessor(positionMicros);
+  }
+
+  @Override
   public void followPredecessor(long positionMicros) {
     synchronizer.followPredecessor(positionMicros);
   }

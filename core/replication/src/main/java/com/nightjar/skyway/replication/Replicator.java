@@ -54,6 +54,9 @@ public interface Replicator {
   /** Steers the position clock toward a time that the predecessor's has reached. */
   void followPredecessor(long positionMicros);
 
+  /** Steps the position clock toward the successor's, but not beyond the service time. */
+  void followSuccessor(long positionMicros);
+
   /**
    * Starts recovery after the replay.
    *

@@ -28,6 +28,11 @@ record SimulatedService(SimulatedProcess process) implements ReplicaService {
   }
 
   @Override
+  public void followSuccessor(long positionMicros) {
+    process.postToSequencer(new SequencerMessage.SuccessorClock(positionMicros));
+  }
+
+  @Override
   public void submitStatement(OperatorStatement statement) {
     process.postToSequencer(new SequencerMessage.SubmitStatement(statement));
   }

@@ -317,6 +317,23 @@ final class LayoutScheduleTest {
     script.checkPromises();
   }
 
+  /** The clocks of the paused new machines keep running, and those of the others start again. */
+  @Test
+  void predecessorFollowsClockOfSuccessorThatOutlastedItsDowntime() {
+    ScriptedCluster script = new ScriptedCluster(3, 1);
+    LayoutChange change = prepareChange(script, 3, 2);
+    script.cluster.getNodes().forEach(node -> node.getMachine().crashMachine());
+    script.cluster.skipTime(3600 * SECOND_MICROS);
+    script.cluster.getNodes().forEach(node -> node.getMachine().startMachine());
+
+    finishChange(script, change);
+
+    assertThat(script.cluster.getNodes())
+        .extracting(LayoutScheduleTest::getClockLagMicros)
+        .containsOnly(0L);
+    script.checkPromises();
+  }
+
   /** The predecessor takes the smaller step of the wall clocks first, and the successor both. */
   @Test
   void successorCallsNoPlanExpiredThatPredecessorCanStillSave() {

@@ -21,6 +21,9 @@ public sealed interface SequencerMessage {
 
   record SubmitStatement(OperatorStatement statement) implements SequencerMessage {}
 
+  /** The position clock of the next generation has reached this time. */
+  record SuccessorClock(long positionMicros) implements SequencerMessage {}
+
   /** No process listens at the address of {@code node}. */
   record ConnectionRefused(int node) implements SequencerMessage {}
 

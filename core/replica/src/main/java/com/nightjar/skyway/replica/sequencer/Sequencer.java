@@ -7,6 +7,7 @@ import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.replica.IntervalTimer;
 import com.nightjar.skyway.replica.MessageCategory;
 import com.nightjar.skyway.replica.ReplicaConfig;
+import com.nightjar.skyway.replica.ReplicaService;
 import com.nightjar.skyway.replica.WorkerLayout;
 import com.nightjar.skyway.replica.message.MessageBatcher;
 import com.nightjar.skyway.replica.message.Proposal;
@@ -162,6 +163,8 @@ public final class Sequencer {
       }
       case SequencerMessage.SubmitStatement(OperatorStatement statement) ->
           replicator.submitStatement(statement);
+      case SequencerMessage.SuccessorClock(long positionMicros) ->
+          replicator.followSuccessor(positionMicros);
       case SequencerMessage.UnblockFirstStart(boolean hasGroupRun) -> {
         if (hasGroupRun) {
           replicator.markDataLost();
@@ -315,16 +318,27 @@ public final class Sequencer {
     }
   }
 
+  /** A successor whose clock stays ahead of its predecessor's never finds its copy current. */
+  private void exchangeGenerationClocks() {
+    long predecessorMicros = Positions.getMicros(registry.getPredecessorPosition());
+    if (registry.getPredecessorPosition() != Positions.ORIGIN) {
+      replicator.followPredecessor(predecessorMicros + PREDECESSOR_DELAY_MICROS);
+    }
+    // A recovering node's clocks are provisional.
+    if (replicator.isVoting()
+        && environment.findPredecessor() instanceof ReplicaService predecessor
+        && replicator.getClockMicros() > predecessorMicros + 2 * PREDECESSOR_DELAY_MICROS) {
+      predecessor.followSuccessor(replicator.getClockMicros());
+    }
+  }
+
   private void exchangeReports() {
     publishRecoveredPosition();
     raiseOrigin();
     registry.publishServiceTimeConfirmation(replicator.isServiceTimeConfirmed());
     registry.publishLinkBacklog(replicator.getLinkBacklogMicros(), replicator.hasLimitedLinks());
     registry.publishServiceTimeDispute(replicator.isServiceTimeDisputed());
-    if (registry.getPredecessorPosition() != Positions.ORIGIN) {
-      replicator.followPredecessor(
-          Positions.getMicros(registry.getPredecessorPosition()) + PREDECESSOR_DELAY_MICROS);
-    }
+    exchangeGenerationClocks();
 
     // A node that is catching up does not take its stream back.
     replicator.setFailbackEnabled(!registry.hasPartition(partition -> !partition.isActive()));

@@ -108,6 +108,11 @@ final class QueuedReplicaService implements ReplicaService {
   }
 
   @Override
+  public void followSuccessor(long positionMicros) {
+    environment.postToSequencer(new SequencerMessage.SuccessorClock(positionMicros));
+  }
+
+  @Override
   public void submitStatement(OperatorStatement statement) {
     environment.postToSequencer(new SequencerMessage.SubmitStatement(statement));
   }

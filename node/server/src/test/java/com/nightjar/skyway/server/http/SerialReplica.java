@@ -297,6 +297,11 @@ public final class SerialReplica implements ReplicaService, AutoCloseable {
   }
 
   @Override
+  public void followSuccessor(long positionMicros) {
+    throw new UnsupportedOperationException("followSuccessor");
+  }
+
+  @Override
   public void submitStatement(OperatorStatement statement) {
     throw new UnsupportedOperationException("submitStatement");
   }

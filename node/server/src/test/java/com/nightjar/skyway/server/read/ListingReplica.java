@@ -53,6 +53,11 @@ public record ListingReplica(
   }
 
   @Override
+  public void followSuccessor(long positionMicros) {
+    throw new UnsupportedOperationException("followSuccessor");
+  }
+
+  @Override
   public void submitStatement(OperatorStatement statement) {
     throw new UnsupportedOperationException("submitStatement");
   }

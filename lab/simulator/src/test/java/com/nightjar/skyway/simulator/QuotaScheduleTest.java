@@ -19,6 +19,7 @@ import com.nightjar.skyway.replica.Acknowledgement;
 import com.nightjar.skyway.replica.MemoryLevel;
 import com.nightjar.skyway.replica.Submission;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -47,7 +48,14 @@ final class QuotaScheduleTest {
     assertThat(statistics.indexBytes() - statistics.freeBytes())
         .isBetween(limitBytes / 2, limitBytes * 9 / 10);
     assertThat(node.getProcess().getStatus().memory().level()).isEqualTo(MemoryLevel.NORMAL);
-    checkExemptionsAndRelease(cells[0], cells[cells.length - 1]);
+    checkExemptionsAndRestart(cells[0], cells[cells.length - 1]);
+
+    // A load leaves fewer gaps, which are then free memory.
+    int planCount = admittedIds.size();
+    bookUntilRefused(
+        Arrays.copyOfRange(cells, planCount + 1, cells.length), 1, "memory for live plans");
+    assertThat(admittedIds).hasSizeLessThan(planCount * 21 / 20);
+    checkRelease(cells[cells.length - 1]);
   }
 
   @Test
@@ -71,7 +79,8 @@ final class QuotaScheduleTest {
     assertAdmitted(
         createPlan(
             HEAVY_OPERATOR, false, reserveWeek(Cells.H3.latLngToCell(45, -100, 9), 0), List.of()));
-    checkExemptionsAndRelease(cells[0], freeCell);
+    checkExemptionsAndRestart(cells[0], freeCell);
+    checkRelease(freeCell);
   }
 
   @Test
@@ -140,7 +149,7 @@ final class QuotaScheduleTest {
     }
   }
 
-  private void checkExemptionsAndRelease(long firstCell, long freeCell) {
+  private void checkExemptionsAndRestart(long firstCell, long freeCell) {
     assertAdmitted(createPlan("other", false, reserveWeek(freeCell, 1), List.of()));
     assertAdmitted(createPlan(HEAVY_OPERATOR, true, reserveWeek(freeCell, 2), List.of()));
     assertAdmitted(
@@ -148,6 +157,9 @@ final class QuotaScheduleTest {
             HEAVY_OPERATOR, false, reserveWeek(firstCell, 0), List.of(admittedIds.removeFirst())));
     script.loop.runFor(6 * SECOND_MICROS);
     restartNode();
+  }
+
+  private void checkRelease(long freeCell) {
     Plan additional = createPlan(HEAVY_OPERATOR, false, reserveWeek(freeCell, 0), List.of());
     assertThat(script.awaitError(script.sendPlan(node, additional)))
         .isEqualTo(ErrorCode.OVERLOADED);

@@ -194,7 +194,7 @@ export class AirspacePage {
   #showBusiestPlace() {
     this.#trafficVersion++;
     this.#startMove(
-      () => this.#sampleTraffic(this.#trafficVersion),
+      () => this.#sampleTraffic(++this.#trafficVersion),
       ({ places: [place] }) => {
         if (!place) {
           throw new Error("No recent plan that you may read holds airspace.");

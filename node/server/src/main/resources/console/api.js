@@ -3,6 +3,9 @@
 const TOKEN_KEY = "skyway-token";
 const DEFAULT_TIMEOUT_MILLIS = 20_000;
 
+/** The ends of error messages that only a program can act on. */
+const API_ADVICE = /(, or pass consistency=local|; \/v1\/\S+ says why)$/;
+
 /** A position is Unix microseconds followed by this many bits of node index, in hexadecimal. */
 const POSITION_NODE_BITS = 10n;
 
@@ -75,7 +78,7 @@ export async function callApi(path, options = {}) {
     throw new ApiError(0, "The node does not answer.");
   }
   if (!response.ok) {
-    const error = new ApiError(response.status, answer.error.message);
+    const error = new ApiError(response.status, answer.error.message.replace(API_ADVICE, ""));
     if (error.status === 401 && sentToken === token) {
       apiEvents.dispatchEvent(new CustomEvent("unauthenticated", { detail: error }));
     }

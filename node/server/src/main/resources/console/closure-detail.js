@@ -69,8 +69,14 @@ async function describeOtherClosures(entry, closures, airspace) {
 }
 
 async function createFlightList(entry, closures, airspace) {
+  const hasPermit = ({ operator }) =>
+    closures.some((closure) => closure.exempt_operators?.includes(operator));
   const mayPassClosure = ({ id, plan }) =>
-    plan.emergency || plan.exit || id === entry.id || id === entry.plan.contingency_for;
+    hasPermit(plan) ||
+    plan.emergency ||
+    plan.exit ||
+    id === entry.id ||
+    id === entry.plan.contingency_for;
   const currentSlot = alignWindow({ start: getServiceMillis() }, airspace);
   const pages = await Promise.all(
     closures.map(async (closure) => {

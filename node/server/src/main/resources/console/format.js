@@ -1,6 +1,7 @@
 import { countCells } from "./cells.js";
 
 const MISSING = "–";
+const MAX_NAMED_OPERATOR_COUNT = 10;
 
 export function formatCount(value) {
   return Number.isFinite(value) ? Math.round(value).toLocaleString("en-US") : MISSING;
@@ -39,6 +40,20 @@ export function isChoice({ corridors, at_least }) {
   return at_least !== undefined && at_least < corridors.length;
 }
 
+/** A token that reads only its own plans gets only its own operator in `exempt_operators`. */
+function describePermits({
+  exempt_operators: operators = [],
+  binds_emergencies: bindsEmergencies,
+}) {
+  const names = operators.slice(0, MAX_NAMED_OPERATOR_COUNT).map((name) => `\u2068${name}\u2069`);
+  const otherCount = operators.length - names.length;
+  return [
+    bindsEmergencies ? ", also for emergencies" : "",
+    names.length > 0 ? `, with a permit for ${names.join(", ")}` : "",
+    otherCount > 0 ? ` and ${formatCount(otherCount)} more` : "",
+  ].join("");
+}
+
 export function describeConstraint(constraint) {
   const { type, cells, layers, limit, corridors } = constraint;
   const target = corridors
@@ -47,7 +62,7 @@ export function describeConstraint(constraint) {
   return {
     capacity_cap: `Cap of ${formatQuantity(limit, "unit")} on ${target}`,
     noise_cap: `Noise cap of ${constraint.limit_db} dB on ${target}`,
-    freeze: `Freeze of ${target}`,
+    freeze: `Freeze of ${target}${describePermits(constraint)}`,
     corridor_closure: `Close ${target}`,
     corridor_access: `Keep open ${target}`,
   }[type];

@@ -78,6 +78,19 @@ function applyHemisphere(degrees, hemisphere) {
   return /^[SW]$/i.test(hemisphere) ? `-${degrees}` : degrees.replace("+", "");
 }
 
+/** Finds the only city for a text such as "Dallas, TX", whose letters are among its province's. */
+function findAbbreviatedCity(text, cities) {
+  const [, name, initial, letter] = text.match(/^(.+),\s*([a-z])([a-z])$/i) ?? [];
+  const provincePattern = new RegExp(`^${initial}.*${letter}`, "i");
+  const matches = cities.filter(
+    (city) =>
+      name &&
+      normalizeName(city.name) === normalizeName(name) &&
+      provincePattern.test(city.province),
+  );
+  return matches.length === 1 ? matches[0] : undefined;
+}
+
 /** Converts a place name, coordinates or a cell to a `center` for /v1/grid. */
 export function parseLocation(text, { airspace, cluster }, cities) {
   const coordinates = text.match(COORDINATES_PATTERN);
@@ -91,7 +104,10 @@ export function parseLocation(text, { airspace, cluster }, cities) {
   const expectedName = normalizeName(text);
   const hasName = ({ name, province = "" }) =>
     [name, name + province].some((candidate) => normalizeName(candidate) === expectedName);
-  const place = cluster.topology.regions.find(hasName) ?? cities.find(hasName);
+  const place =
+    cluster.topology.regions.find(hasName) ??
+    cities.find(hasName) ??
+    findAbbreviatedCity(text, cities);
   const networks = airspace.corridor_networks ?? [];
   const center = place
     ? formatCoordinates(place)

@@ -1,6 +1,6 @@
 // One plan, its current state, and why it has its verdict.
 
-import { readPlan } from "./api.js";
+import { ignoreStatus, readPlan } from "./api.js";
 import { cacheResults } from "./cache.js";
 import { convertCell, countCells } from "./cells.js";
 import { getServiceMillis } from "./clock.js";
@@ -29,6 +29,7 @@ import {
   isReview,
   readEntry,
 } from "./plan-state.js";
+import { PlanVersions } from "./plan-versions.js";
 import { repeatWhileVisible } from "./polling.js";
 
 const MAX_LISTED_PART_COUNT = 30;
@@ -95,7 +96,8 @@ function createPartTable({ reservations = [], constraints = [] }, airspace) {
   ];
 }
 
-async function createExplanation(id) {
+/** The details of a quarantine say that the plan awaits a review. */
+async function createExplanation(_key, { id, review }) {
   const explanation = await readPlan(id, "/explanation");
   const { status, summary, details, conflict } = explanation;
   return createElement(
@@ -108,7 +110,7 @@ async function createExplanation(id) {
         ({ order }) => describeConflict(order.hyperedge),
         createErrorMessage,
       )),
-    createElement("p", { class: "note details" }, details.join("\n")),
+    !review && createElement("p", { class: "note details" }, details.join("\n")),
   );
 }
 
@@ -127,6 +129,8 @@ function createPlanCard(entry, airspace) {
       ["Id", createElement("code", {}, id)],
       ["Operator", createUserText(plan.operator)],
       ["Reference", createUserText(plan.reference)],
+      ["Aircraft", plan.aircraft_id && createUserText(plan.aircraft_id)],
+      ["Contact", plan.contact && createUserText(plan.contact)],
       ["Filed", `${formatTime(entry.filed_at)} UTC`],
       ["Decided at", entry.decided_at && `${formatTime(entry.decided_at)} UTC`],
       ["Decided", DESCRIPTION_BY_PATH[entry.evidence?.path]],
@@ -149,6 +153,7 @@ export class PlanDetail {
 
   #context;
   #id;
+  #versions = new PlanVersions();
   #loadExplanation = cacheResults(createExplanation);
 
   constructor(context, signal) {
@@ -189,9 +194,14 @@ export class PlanDetail {
         entry.review && createNotice(describeReview(entry.review)),
         isExplainable &&
           !isReview(entry) &&
-          (await this.#loadExplanation(entry.id)).cloneNode(true),
+          (
+            await this.#loadExplanation(entry.id + Boolean(entry.review), entry).catch(
+              ignoreStatus(403),
+            )
+          )?.cloneNode(true),
       ),
       await createClosureCard(entry, this.#context, () => this.refreshPlan()),
+      isExplainable && !isReview(entry) && (await this.#versions.createCard(entry)),
       createPlanCard(isExplainable ? entry : { ...entry, evidence: undefined }, airspace),
     ];
   }

@@ -19,6 +19,7 @@ const REVIEW_REFERENCE = /^(dismissed|revised as [0-9a-f]{48})( after [0-9a-f]{1
 const BADGE_BY_DENIAL = {
   closed: ["not cleared", "excluded"],
   unmerged_part: ["not cleared, unmerged part", "excluded"],
+  take_off_passed: ["not cleared, take-off passed", "excluded"],
   ended: ["admitted, ended", "inactive"],
   replaced: ["holds no airspace", "inactive"],
   unknown: ["clearance unknown", "quarantined"],
@@ -105,7 +106,12 @@ export async function createPlanTable(entries, page) {
     createPlanLink(entry.id, page),
     createElement("time", {}, formatTime(entry.filed_at)),
     createUserText(entry.operator),
-    createUserText(entry.reference),
+    [
+      createUserText(entry.reference),
+      [entry.plan?.aircraft_id, entry.plan?.contact].map(
+        (text) => text && createNote(createUserText(text)),
+      ),
+    ],
     [
       createPlanBadge(entry),
       entry.replaced_by && createNote(await describeReplacement(entry)),

@@ -1,4 +1,4 @@
-import { callApi, ignoreStatus } from "./api.js";
+import { callApi, ignoreStatus, readPlan } from "./api.js";
 import { cacheResults } from "./cache.js";
 import { getServiceMillis } from "./clock.js";
 import {
@@ -37,6 +37,18 @@ async function listRecentSections() {
       entries: excluded.filter((entry) => !isReview(entry)).slice(0, RECENT_EXCLUSION_COUNT),
     },
   ];
+}
+
+async function listOperatorSections(operator) {
+  const entries = await listRecentPlans(MAX_RESULT_COUNT, { operator });
+  return [{ title: "The operator's newest plans", entries }];
+}
+
+function listSections(search, listedEntries) {
+  if (search.text) {
+    return searchPlans(search, listedEntries);
+  }
+  return search.operator ? listOperatorSections(search.operator) : listRecentSections();
 }
 
 /** Removes case, accents and repeated spaces. Upper case has one sigma, unlike lower case. */
@@ -90,15 +102,13 @@ export class PlansPage {
   /** The `text` and `operator` of the search, or no field for the recent plans. */
   #search;
   #listedEntryById = new Map();
-  #textInput = createElement("input", { id: "search-text", required: "" });
+  #textInput = createElement("input", { id: "search-text" });
   #operatorInput = createElement("input", { id: "operator", placeholder: "any" });
   #list = createElement("div", { id: "plan-list", class: "stack" });
 
   /** A refresh keeps the rows, which would otherwise move faster than one can select them. */
   #loadSections = cacheResults(async (search) => {
-    const sections = await (search.text
-      ? searchPlans(search, [...this.#listedEntryById.values()])
-      : listRecentSections());
+    const sections = await listSections(search, [...this.#listedEntryById.values()]);
     for (const entry of sections.flatMap(({ entries }) => entries)) {
       this.#listedEntryById.set(entry.id, entry);
     }
@@ -127,10 +137,10 @@ export class PlansPage {
     );
   }
 
-  showParameters({ id, text, operator = "" }) {
+  showParameters({ id, text = "", operator = "" }) {
     this.#selectedId = id;
     this.#detail.selectPlan(id);
-    if (text && (text !== this.#search?.text || operator !== this.#search.operator)) {
+    if ((text || operator) && (text !== this.#search?.text || operator !== this.#search.operator)) {
       this.#operatorInput.value = operator;
       this.#showList({ text, operator });
     } else if (this.#search) {
@@ -140,9 +150,16 @@ export class PlansPage {
     }
   }
 
-  #submitSearch() {
+  /** A reference can look like an id. */
+  async #submitSearch() {
     const text = this.#textInput.value.trim();
-    if (ID_PATTERN.test(text)) {
+    const isId =
+      ID_PATTERN.test(text) &&
+      (await readPlan(text.toLowerCase()).then(
+        () => true,
+        (error) => error.status !== 404,
+      ));
+    if (isId) {
       location.hash = formatPageUrl("plans", { id: text.toLowerCase() });
     } else {
       this.#showList({ text, operator: this.#operatorInput.value.trim() });

@@ -13,6 +13,19 @@ const PAGE_SIZE = 100;
 const RECENT_REVIEW_COUNT = 20;
 const SCANNED_PLAN_COUNT = 5000;
 
+/** Returns the ids in the queue above the position `start`, and none without it. */
+async function listOpenIds(start) {
+  const ids = new Set();
+  for (let after = start; after; ) {
+    const page = await callApi("/v1/quarantine", { query: { after, limit: SCANNED_PLAN_COUNT } });
+    for (const { id } of page.plans) {
+      ids.add(id);
+    }
+    after = page.next_after;
+  }
+  return ids;
+}
+
 export class QuarantinePage {
   element;
 
@@ -73,9 +86,9 @@ export class QuarantinePage {
     const openIds = new Set(openEntries.map(({ id }) => id));
     if (!this.#entryById) {
       const recentEntries = await listRecentPlans(SCANNED_PLAN_COUNT, { status: "quarantined" });
-      // A plan that the loaded part of the queue omits has a review.
+      const laterOpenIds = await listOpenIds(queueEnd);
       const reviewedEntries = recentEntries
-        .filter(({ id, position }) => !openIds.has(id) && !(position > queueEnd))
+        .filter(({ id }) => !openIds.has(id) && !laterOpenIds.has(id))
         .slice(0, PAGE_SIZE);
       const entries = [...recentEntries.slice(0, RECENT_REVIEW_COUNT), ...reviewedEntries];
       this.#entryById = new Map(entries.map((entry) => [entry.id, entry]));

@@ -21,10 +21,12 @@ function groupItems(items, getKey) {
 }
 
 async function locateGroup(parts, cities) {
-  const [[{ cells }]] = groupItems(parts, (part) => part.cells[0]);
-  const { center } = await callApi("/v1/grid", { query: { center: convertCell(cells[0]) } });
+  const [cellParts] = groupItems(parts, (part) => part.cells[0]);
+  const { center } = await callApi("/v1/grid", {
+    query: { center: convertCell(cellParts[0].cells[0]) },
+  });
   const point = computeCentroid(center);
-  const startTimes = parts
+  const startTimes = cellParts
     .map(({ start }) => Date.parse(start))
     .sort((first, second) => first - second);
   return {

@@ -1,5 +1,7 @@
 package com.nightjar.skyway.cli.user;
 
+import com.nightjar.skyway.client.SkywayClient;
+import java.util.ArrayList;
 import static com.nightjar.skyway.api.PlanStatus.ADMITTED;
 import static com.nightjar.skyway.api.PlanStatus.QUARANTINED;
 import static com.nightjar.skyway.cli.user.ConsoleFixture.QUARANTINED_CONSTRAINT;
@@ -131,6 +133,23 @@ final class ConsoleMessageTest {
     browser.waitForText("#plan-list .card:last-child", "Recently excluded", "None.");
   }
 
+  @Test
+  void listsAReviewBeyondTheFirstPageOfTheQueue() throws Exception {
+    List<PlanId> ids = new ArrayList<>();
+    while (ids.size() < 130) {
+      ids.add(quarantinePlan("queued " + ids.size()));
+    }
+    SkywayClient inspector = fixture.getClient("inspector");
+    inspector.reviewPlan(ids.get(105), null);
+
+    fixture.signIn(browser, 0, "inspector", "quarantine?id=" + ids.get(105));
+
+    browser.waitForText("#queue .card:last-child", "queued 105");
+    assertThat(browser.waitForText("#plan-detail", "Dismissed by", "Quarantined:")).doesNotContain("listed for review");
+    // The other tests expect their plans on the first page, and their reviews among the latest.
+    ids.forEach(id -> inspector.reviewPlan(id, null));
+  }
+
   @ParameterizedTest
   @CsvSource({"İZMİR-7, izmir", "ΟΔΟΣΑ-1, ΟΔΟΣ", "Zu\u0308rich  Nord, zürich nord"})
   void searchIgnoresCaseAccentsAndRepeatedSpaces(String reference, String text) throws Exception {
@@ -152,6 +171,28 @@ final class ConsoleMessageTest {
       browser.enterText("#location", text, Keys.ENTER);
       browser.waitForText("#cell-panel", cell);
     }
+  }
+
+  @Test
+  void findsACityWithTheAbbreviationOfItsState() throws Exception {
+    fixture.signIn(browser, 0, "city", "airspace");
+    browser.enterText("#location", "Portland, ME", Keys.ENTER);
+    browser.waitForText("aside", "Maine");
+  }
+
+  @Test
+  void listsOneOperatorAndFindsAReferenceThatLooksLikeAnId() throws Exception {
+    String reference = "ab".repeat(24);
+    PlanId id = fixture.submitPlan("courier", reference, ADMITTED, formatFlight(3));
+    fixture.submitPlan("acme", "unrelated", ADMITTED, formatFlight(4));
+    fixture.signIn(browser, 0, "inspector", "plans");
+
+    browser.enterText("#search-text", reference, Keys.ENTER);
+    browser.waitForText("#plan-list", "Search result", "courier");
+    browser.enterText("#search-text", "");
+    browser.enterText("#operator", "courier", Keys.ENTER);
+
+    assertThat(browser.waitForText("#plan-list", "The operator's newest plans", id.toString().substring(40))).doesNotContain("unrelated");
   }
 
   @Test
@@ -203,10 +244,15 @@ final class ConsoleMessageTest {
 
   @Test
   void namesASuspensionAndARevocation() throws Exception {
+    PlanId flight = fixture.submitPlan("bolt", "own flight", ADMITTED, formatFlight(5));
     fixture.signIn(browser, 0, "bolt", "cluster");
     browser.waitForText("#summary", "of 3");
     changeOperator("\"suspended\": true");
     assertThat(browser.waitForText("#warning", "is suspended")).doesNotContain("another region");
+    fixture.openPage(browser, 0, "plans?id=" + flight);
+    browser.waitForText("#warning", "is suspended");
+    browser.waitForText("#plan-list", "own flight");
+    browser.waitForText("#plan-detail", "own flight");
     changeOperator(
         "\"tokens_revoked_before\": \"%s\""
             .formatted(Instant.now().plusSeconds(1).truncatedTo(ChronoUnit.SECONDS)));

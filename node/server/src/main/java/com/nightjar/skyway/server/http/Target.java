@@ -38,6 +38,8 @@ record Target(String text, Route route, String path, Map<String, List<String>> p
           LIST_ACTIVE_PLANS,
           GET_AIRSPACE,
           GET_CLUSTER,
+          GET_IDENTITY,
+          GET_STATUS,
           GET_RECOVERY ->
           true;
       default -> false;

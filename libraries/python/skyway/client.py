@@ -99,6 +99,12 @@ class SkywayClient:
         self.advance_session(answer["session"])
         return answer
 
+    def sync_zones(self, request: schema.ZoneSyncRequest) -> schema.ZoneSyncAnswer:
+        """Makes a source's closures equal to a file's zones, unless the answer has a `defect`."""
+        answer: schema.ZoneSyncAnswer = self._send_request("/v1/zones/sync", {}, request, not request.get("dry_run"))
+        self.advance_session(answer.get("session", ""))
+        return answer
+
     def check_plan(self, plan: schema.Plan) -> schema.CheckAnswer:
         """Returns the verdict that the plan would get now, and saves nothing."""
         answer: schema.CheckAnswer = self._send_request("/v1/plans/check", LATEST, plan)

@@ -368,6 +368,31 @@ class ClosureAnswer(TypedDict):
     plans: list[str]
 
 
+class ZoneSyncRequest(TypedDict):
+    operator: str
+    source: str
+    zones: Any
+    dry_run: NotRequired[bool]
+    max_cancellations: NotRequired[int]
+    ground_elevation_m: NotRequired[float]
+    ground_variation_m: NotRequired[float]
+    ignore_attributes: NotRequired[list[str]]
+
+
+class ZoneSyncAnswerChangesItem(TypedDict):
+    action: Literal["add", "replace", "renew", "cancel"]
+    reference: str
+    id: NotRequired[str]
+
+
+class ZoneSyncAnswer(TypedDict):
+    zone_count: int
+    changes: list[ZoneSyncAnswerChangesItem]
+    warnings: list[str]
+    defect: NotRequired[str]
+    session: NotRequired[str]
+
+
 class ClearanceAnswer(TypedDict):
     id: str
     cleared: bool

@@ -279,6 +279,21 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/ClosureAnswer"}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/zones/sync:
+    post:
+      operationId: syncZones
+      summary: Makes the closures of one source equal to the zones of a file. After 504, send it again.
+      parameters:
+        - $ref: "#/components/parameters/Session"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ZoneSyncRequest"}}}
+      responses:
+        "200":
+          description: The saved plans, or those that a dry run would save.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ZoneSyncAnswer"}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/flights:
     post:
       operationId: submitFlight
@@ -1106,6 +1121,36 @@ components:
       required: [plans]
       properties:
         plans: {type: array, items: {type: string}}
+    ZoneSyncRequest:
+      type: object
+      additionalProperties: false
+      required: [operator, source, zones]
+      properties:
+        operator: {$ref: "#/components/schemas/Label"}
+        source: {type: string, pattern: "^[A-Za-z0-9._-]{1,32}$"}
+        zones: {description: "A JSON file of zones in a format of `skyway import`, or the text of any such file."}
+        dry_run: {type: boolean}
+        max_cancellations: {type: integer, minimum: 0, description: "Absent means 10, or a quarter of the file's zones if that is more."}
+        ground_elevation_m: {type: number}
+        ground_variation_m: {type: number}
+        ignore_attributes: {type: array, items: {type: string}}
+    ZoneSyncAnswer:
+      type: object
+      required: [zone_count, changes, warnings]
+      properties:
+        zone_count: {type: integer}
+        changes:
+          type: array
+          items:
+            type: object
+            required: [action, reference]
+            properties:
+              action: {type: string, enum: [add, replace, renew, cancel]}
+              reference: {type: string}
+              id: {type: string, description: Absent in a dry run.}
+        warnings: {type: array, items: {type: string}}
+        defect: {type: string, description: Why nothing was reopened. Absent if the closures equal the zones.}
+        session: {type: string, description: Absent if nothing was saved.}
     ClearanceAnswer:
       type: object
       required: [id, cleared, closed, applied_set]

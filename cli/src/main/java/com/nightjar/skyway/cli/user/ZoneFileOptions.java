@@ -1,10 +1,6 @@
 package com.nightjar.skyway.cli.user;
 
-import com.nightjar.skyway.importer.AreaRole;
 import com.nightjar.skyway.importer.ImportOptions;
-import com.nightjar.skyway.importer.Margins;
-import com.nightjar.skyway.importer.MissionOptions;
-import com.nightjar.skyway.importer.VerticalSpeeds;
 import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -34,18 +30,6 @@ final class ZoneFileOptions {
   Set<String> ignoredAttributes = new HashSet<>();
 
   ImportOptions createOptions() {
-    return new ImportOptions(
-        null,
-        null,
-        null,
-        null,
-        groundElevationMeters,
-        AreaRole.CLOSURE,
-        Margins.DEFAULT,
-        ignoredAttributes,
-        groundVariationMeters,
-        MissionOptions.NONE,
-        /* startsInAir= */ false,
-        VerticalSpeeds.DEFAULT);
+    return ImportOptions.createForZones(groundElevationMeters, groundVariationMeters, ignoredAttributes);
   }
 }

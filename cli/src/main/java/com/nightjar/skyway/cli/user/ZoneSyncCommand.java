@@ -1,12 +1,12 @@
 package com.nightjar.skyway.cli.user;
 
+import com.nightjar.skyway.api.ZoneSyncAnswer;
 import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.cli.ConnectionOptions;
 import com.nightjar.skyway.client.SkywayClient;
-import com.nightjar.skyway.client.ZoneSync;
+import com.nightjar.skyway.api.ZoneSync;
 import com.nightjar.skyway.importer.Importer;
 import com.nightjar.skyway.model.Plan;
-import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.RequestException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -14,7 +14,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -34,10 +33,6 @@ import picocli.CommandLine.Parameters;
       "4:a plan is pending or unknown; repeat the command"
     })
 final class ZoneSyncCommand implements Callable<Integer> {
-  private static final int MIN_CANCELLATION_LIMIT = 10;
-
-  private record Entry(ZoneSync.Action action, String reference, @Nullable PlanId id) {}
-
   @Parameters(
       arity = "1..*",
       paramLabel = "FILE",
@@ -81,8 +76,8 @@ final class ZoneSyncCommand implements Callable<Integer> {
       for (Path file : files) {
         zones.addAll(importZones(file, client));
       }
-      ZoneSync sync = new ZoneSync(client, operator, source, zones);
-      String defect = findDefect(sync.listChanges(ZoneSync.Action.CANCEL).size(), zones.size());
+      ZoneSync sync = client.prepareZoneSync(operator, source, zones);
+      String defect = sync.findDefect(zoneErrorCount, maxCancellationCount);
       if (isDryRun) {
         sync.listChanges().forEach(change -> printChange(change, null));
       } else if (defect == null) {
@@ -112,24 +107,10 @@ final class ZoneSyncCommand implements Callable<Integer> {
     }
   }
 
-  /** Returns why the files may lack zones that are in force. */
-  private @Nullable String findDefect(int cancellationCount, int zoneCount) {
-    if (zoneErrorCount > 0) {
-      return "%d zone(s), volume(s) or page(s) are NOT CLOSED".formatted(zoneErrorCount);
-    }
-    int limit =
-        Objects.requireNonNullElse(
-            maxCancellationCount, Math.max(MIN_CANCELLATION_LIMIT, zoneCount / 4));
-    return cancellationCount <= limit
-        ? null
-        : "the files lack %1$d active zone(s); if they are complete, pass --max-cancellations %1$d"
-            .formatted(cancellationCount);
-  }
-
   private void printChange(ZoneSync.Change change, @Nullable SubmitAnswer answer) {
     String reference = change.plan().reference();
     output.printAnswer(
-        new Entry(change.action(), reference, answer == null ? null : answer.id()),
+        ZoneSyncAnswer.Entry.of(change, answer),
         List.of(
             "%-8s %s  %s"
                 .formatted(

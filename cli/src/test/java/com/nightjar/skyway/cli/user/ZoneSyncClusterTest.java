@@ -1,5 +1,9 @@
 package com.nightjar.skyway.cli.user;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.Locale;
+import com.nightjar.skyway.api.AnswerJson;
+import com.nightjar.skyway.api.ZoneSyncAnswer;
 import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -8,7 +12,7 @@ import com.nightjar.skyway.api.FeedEvent;
 import com.nightjar.skyway.cli.CommandResult;
 import com.nightjar.skyway.client.Feed;
 import com.nightjar.skyway.client.SkywayClient;
-import com.nightjar.skyway.client.ZoneSync;
+import com.nightjar.skyway.api.ZoneSync;
 import com.nightjar.skyway.importer.AreaRole;
 import com.nightjar.skyway.importer.ImportOptions;
 import com.nightjar.skyway.importer.Importer;
@@ -133,7 +137,7 @@ class ZoneSyncClusterTest extends AbstractFlightClusterTest {
         () -> {
           int step = stepCount.getAndIncrement();
           if (step == readCount) {
-            secondRun.set(new ZoneSync(client, operator, "ch", secondZones));
+            secondRun.set(client.prepareZoneSync(operator, "ch", secondZones));
           }
           if (step == applyCount) {
             RequestException _ =
@@ -179,6 +183,36 @@ class ZoneSyncClusterTest extends AbstractFlightClusterTest {
   }
 
   @Test
+  void nodeSyncsAFileLikeTheCommand() throws IOException {
+    assertThat(listActions(postSync("http", formatZones("a0 b1 c2")))).containsExactly("add a", "add b", "add c");
+    assertThat(listActions(runSync("http", formatZones("a0 b1 c2")))).isEmpty();
+    String text = AnswerJson.MAPPER.writeValueAsString(formatZones("a3 c2"));
+
+    ZoneSyncAnswer dryRun = postSync("http", text + ", \"dry_run\": true");
+    ZoneSyncAnswer truncated = postSync("http", text + ", \"max_cancellations\": 0");
+
+    assertThat(listActions(dryRun)).containsExactly("replace a", "cancel b");
+    assertThat(dryRun.session()).isNull();
+    assertThat(truncated.defect()).endsWith("pass max_cancellations 1");
+    assertThat(listClosedIndexes("http")).containsExactly(0, 1, 2, 3);
+    assertThat(listActions(postSync("http", text))).containsExactly("replace a", "cancel b");
+    for (String invalid : List.of("\"\"", "{}", "[", formatFile(), text + ", \"unknown\": 1")) {
+      assertThatThrownBy(() -> postSync("http", invalid)).isInstanceOfSatisfying(RequestException.class, error -> assertThat(error.getCode()).as(invalid).isEqualTo(ErrorCode.INVALID_REQUEST));
+    }
+    assertThat(listClosedIndexes("http")).containsExactly(2, 3);
+    assertThat(listActions(postSync("http", formatZones("a0 b1 c2")))).containsExactly("add b", "replace a");
+    assertThat(listClosedIndexes("http")).containsExactly(0, 1, 2);
+  }
+
+  @Test
+  void nodeSyncsOnlyForTheSubjectOfATokenWithScopeConstraints() throws IOException {
+    try (SkywayClient pilot = SkywayClient.connect(cluster.createConfig("pilot", 0))) {
+      assertThatThrownBy(() -> postSync(pilot, "pilot", formatZones("a0"))).hasMessageContaining("expected scope constraints");
+    }
+    assertThatThrownBy(() -> postSync(authority, "pilot", formatZones("a0"))).hasMessageContaining("expected the token's subject");
+  }
+
+  @Test
   void earlierImportOfTheSameZoneIsNoChange() throws IOException {
     SkywayClient client = clients.getClient("earlier");
     Instant now = client.readServiceTime();
@@ -199,7 +233,7 @@ class ZoneSyncClusterTest extends AbstractFlightClusterTest {
       List<Plan> zones =
           new Importer(client.getAirspace(), options, time)
               .importZones(new ByteArrayInputStream(file), "earlier");
-      new ZoneSync(client, "earlier", "ch", zones).applyChanges((change, _) -> saved.add(change));
+      client.prepareZoneSync("earlier", "ch", zones).applyChanges((change, _) -> saved.add(change));
     }
 
     assertThat(saved).hasSize(2);
@@ -236,6 +270,20 @@ class ZoneSyncClusterTest extends AbstractFlightClusterTest {
         Feed replay = other.openFeed(events.get(1).position())) {
       assertThat(takePlanEvent(replay).reopened()).isEqualTo(events.get(2).reopened());
     }
+  }
+
+  private ZoneSyncAnswer postSync(String operator, String zones) {
+    return postSync(clients.getClient(operator), operator, zones);
+  }
+
+  private ZoneSyncAnswer postSync(SkywayClient client, String operator, String zones) {
+    String body = "{\"operator\": \"%s\", \"source\": \"ch\", \"zones\": %s}".formatted(operator, zones);
+    return client.callNode(client.getCluster().topology().nodes().get(1), "/v1/zones/sync", body.getBytes(StandardCharsets.UTF_8), ZoneSyncAnswer.class);
+  }
+
+  private static List<String> listActions(ZoneSyncAnswer answer) {
+    assertThat(answer.defect()).isNull();
+    return answer.changes().stream().map(entry -> entry.action().name().toLowerCase(Locale.ROOT) + entry.reference().replace("zones/ch/", " ")).toList();
   }
 
   private CommandResult runSync(String operator, String file) throws IOException {

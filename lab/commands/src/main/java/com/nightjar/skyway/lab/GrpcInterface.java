@@ -1,5 +1,7 @@
 package com.nightjar.skyway.lab;
 
+import com.google.protobuf.ByteString;
+import java.time.Instant;
 import com.google.protobuf.Timestamp;
 import com.nightjar.skyway.api.AreaRequest;
 import com.nightjar.skyway.api.PlanStatus;
@@ -181,6 +183,32 @@ final class GrpcInterface implements ServiceInterface {
                     .setSession(session.getToken())
                     .build())
             .getVerdict());
+  }
+
+  @Override
+  public long submitFlights(List<Plan> flights, Duration maxDelay) {
+    SkywayProto.FlightBatchRequest.Builder request = SkywayProto.FlightBatchRequest.newBuilder().setMaxDelaySeconds(maxDelay.toSeconds()).setSession(session.getToken());
+    flights.forEach(flight -> request.addFlightsBuilder().setPlan(PlanEncoder.encodePlan(flight)));
+    return createStub().submitFlights(request.build()).getResultsList().stream()
+        .filter(result -> result.hasFlight() && observeVerdict(result.getFlight().getVerdict()) == PlanStatus.ADMITTED)
+        .count();
+  }
+
+  @Override
+  public PlanStatus shiftFlight(PlanId id, Instant asOf, long shiftSeconds) {
+    SkywayProto.AmendRequest.Builder request = SkywayProto.AmendRequest.newBuilder().setId(id.toString()).setShiftSeconds(shiftSeconds).setSession(session.getToken());
+    request.getAsOfBuilder().setSeconds(asOf.getEpochSecond());
+    return observeVerdict(createStub().amendPlan(request.build()));
+  }
+
+  @Override
+  public PlanStatus closeArea(Plan closure) {
+    return observeVerdict(createStub().closeArea(SkywayProto.CloseAreaRequest.newBuilder().setPlan(PlanEncoder.encodePlan(closure)).setSession(session.getToken()).build()).getVerdict());
+  }
+
+  @Override
+  public Integer syncZones(String operator, String source, String file) {
+    return createStub().syncZones(SkywayProto.ZoneSyncRequest.newBuilder().setOperator(operator).setSource(source).setZones(ByteString.copyFromUtf8(file)).build()).getChangesCount();
   }
 
   @Override

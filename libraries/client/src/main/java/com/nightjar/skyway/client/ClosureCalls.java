@@ -1,5 +1,9 @@
 package com.nightjar.skyway.client;
 
+import org.jspecify.annotations.Nullable;
+import java.time.Instant;
+import com.nightjar.skyway.api.ListingAnswer;
+import com.nightjar.skyway.api.ZoneSync;
 import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.api.SubmitAnswer;
@@ -92,5 +96,32 @@ final class ClosureCalls {
         plan.constraints(),
         airspace.getSlotStartNanos(
             airspace.getStartSlot(client.readServiceTime().getEpochSecond())));
+  }
+
+  /** The calls of a {@link ZoneSync} that runs in the client. */
+  record SyncService(SkywayClient client) implements ZoneSync.Service {
+    @Override
+    public Airspace getAirspace() {
+      return client.getAirspace();
+    }
+
+    @Override
+    public Instant readServiceTime() {
+      return client.readServiceTime();
+    }
+
+    @Override
+    public ListingAnswer listUnreplacedPlans(String operator, @Nullable String after) {
+      return client.listUnreplacedPlans(operator, after);
+    }
+
+    @Override
+    public @Nullable SubmitAnswer submitUnlessReplaced(Plan plan) {
+      try {
+        return client.submitPlan(plan);
+      } catch (InactivePlanException _) {
+        return null;
+      }
+    }
   }
 }

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.client;
 
+import com.nightjar.skyway.api.ZoneSync;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.nightjar.skyway.api.AlternativesAnswer;
 import com.nightjar.skyway.api.AnswerJson;
@@ -182,6 +183,11 @@ public final class SkywayClient implements AutoCloseable {
    */
   public List<ListedPlan> listCoveredFlights(PlanId closureId) {
     return ClosureCalls.listCoveredFlights(this, closureId);
+  }
+
+  /** Compares the closures of {@code source} with {@code zones}. Nothing is saved yet. */
+  public ZoneSync prepareZoneSync(String operator, String source, List<Plan> zones) {
+    return new ZoneSync(new ClosureCalls.SyncService(this), operator, source, zones);
   }
 
   /** Runs any other call, such as {@code () -> client.readPlan(id)}, on a virtual thread. */

@@ -106,6 +106,11 @@ public record ImportOptions(
         Margins.DEFAULT);
   }
 
+  /** Returns the options of a file in which every geometry is a closure. */
+  public static ImportOptions createForZones(@Nullable Double groundElevationMeters, @Nullable Double groundVariationMeters, Set<String> ignoredAttributes) {
+    return new ImportOptions(null, null, null, null, groundElevationMeters, AreaRole.CLOSURE, Margins.DEFAULT, ignoredAttributes, groundVariationMeters, MissionOptions.NONE, /* startsInAir= */ false, VerticalSpeeds.DEFAULT);
+  }
+
   public ImportOptions withStartInAir(boolean newStartsInAir) {
     return withClimb(newStartsInAir, verticalSpeeds);
   }

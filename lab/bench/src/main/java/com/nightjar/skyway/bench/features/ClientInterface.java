@@ -1,5 +1,8 @@
 package com.nightjar.skyway.bench.features;
 
+import org.jspecify.annotations.Nullable;
+import com.nightjar.skyway.model.AmendRequest;
+import java.time.Instant;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.nightjar.skyway.api.AreaRequest;
 import com.nightjar.skyway.api.FeedEvent;
@@ -71,6 +74,27 @@ public record ClientInterface(SkywayClient client) implements ServiceInterface {
   @Override
   public PlanStatus submitRoute(FlightCoordinates route) {
     return submitPlan(client.convertFlight(route).plan());
+  }
+
+  @Override
+  public long submitFlights(List<Plan> flights, Duration maxDelay) {
+    return client.submitFlights(flights, maxDelay).stream().filter(answer -> Objects.requireNonNull(answer.join().verdict()).status() == PlanStatus.ADMITTED).count();
+  }
+
+  @Override
+  public PlanStatus shiftFlight(PlanId id, Instant asOf, long shiftSeconds) {
+    return client.amendPlan(id, AmendRequest.ofShift(asOf, shiftSeconds)).status();
+  }
+
+  @Override
+  public PlanStatus closeArea(Plan closure) {
+    return client.closeArea(closure).status();
+  }
+
+  /** The Java client imports a file by itself, as the command does. */
+  @Override
+  public @Nullable Integer syncZones(String operator, String source, String file) {
+    return null;
   }
 
   @Override

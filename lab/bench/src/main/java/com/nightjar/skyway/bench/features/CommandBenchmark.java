@@ -84,6 +84,11 @@ public record CommandBenchmark(
     for (int size : List.of(1, LARGE_COUNT)) {
       measureReads(size);
       measureAreaChanges(size);
+      measureClosureCalls(size);
+    }
+    for (int zoneCount : List.of(1, DailyCallBenchmark.LARGE_ZONE_COUNT)) {
+      Path file = writeFile(fixture.formatZoneFile(zoneCount));
+      timer.measureCall("zones sync", "new zones: " + zoneCount, zoneCount, () -> createCall("zones", "sync", file, "--operator=" + fixture.getOperator(), "--source=" + fixture.takeSource()));
     }
     if (fixture.canQuarantine()) {
       timer.measureCall(
@@ -150,6 +155,14 @@ public record CommandBenchmark(
         "cells: " + cellCount,
         1,
         () -> createCall("config", "airspace", cells, "--capacity=" + capacity.incrementAndGet()));
+  }
+
+  private void measureClosureCalls(int size) throws IOException, InterruptedException {
+    Window window = fixture.takeWindow(1);
+    fixture.saveFlights(size, window);
+    PlanId id = fixture.saveFreeze(size, window).id();
+    timer.measureCall("flights --under", "plans: " + size, size, () -> createCall("flights", "--under=" + id));
+    timer.measureCall("permit", "cells: " + size, 1, () -> createCall("permit", id, "--grant=" + UUID.randomUUID()));
   }
 
   private CallTimer.Call<CommandRunner> createCall(Object... command) {

@@ -1,5 +1,10 @@
 package com.nightjar.skyway.bench.features;
 
+import java.util.stream.Stream;
+import java.time.Instant;
+import com.nightjar.skyway.model.Window;
+import com.nightjar.skyway.model.Constraint;
+import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.api.AreaRequest;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.client.FlightCoordinates;
@@ -13,6 +18,10 @@ import java.util.List;
 /** The cases for the calls of docs/flights.md. */
 public record DailyCallBenchmark(FeatureFixture fixture, CallTimer<ServiceInterface> timer) {
   private static final int LARGE_COUNT = PlanSize.MAX_SMALL_PLAN_SIZE;
+
+  static final int LARGE_ZONE_COUNT = 1000;
+  private static final int HUB_ORDER_COUNT = 200;
+  private static final int HUB_SLOT_COUNT = 60;
 
   public void measureFeatures() throws IOException, InterruptedException {
     for (int pointCount : List.of(2, 1000)) {
@@ -30,6 +39,13 @@ public record DailyCallBenchmark(FeatureFixture fixture, CallTimer<ServiceInterf
     measureAlternatives(LARGE_COUNT, 30);
     for (int size : List.of(1, LARGE_COUNT)) {
       measureReads(size);
+      measureChanges(size);
+    }
+    for (int orderCount : List.of(1, HUB_ORDER_COUNT)) {
+      measureHub(orderCount);
+    }
+    for (int zoneCount : List.of(1, LARGE_ZONE_COUNT)) {
+      measureZoneSync(zoneCount);
     }
     if (fixture.canQuarantine()) {
       measureQuarantine();
@@ -45,6 +61,37 @@ public record DailyCallBenchmark(FeatureFixture fixture, CallTimer<ServiceInterf
         "cells: %d, slots: %d".formatted(cellCount, slotCount),
         delay.toSeconds(),
         () -> service -> service.findDelaySeconds(flight, delay));
+  }
+
+  private void measureChanges(int cellCount) throws IOException, InterruptedException {
+    CellSet cells = fixture.getCells(cellCount);
+    timer.measureCall("amend", "triples: " + cellCount, PlanStatus.ADMITTED, () -> {
+      PlanId id = fixture.savePlan(fixture.createFlight(cells, fixture.takeWindow(1))).id();
+      Window _ = fixture.takeWindow(1);
+      return service -> service.shiftFlight(id, Instant.now(), fixture.getDuration(1).toSeconds());
+    });
+    timer.measureCall("close area", "cells: " + cellCount, PlanStatus.ADMITTED, () -> {
+      Plan closure = fixture.createOrder(new Constraint.Freeze(fixture.takeWindow(1), cells));
+      return service -> service.closeArea(closure);
+    });
+  }
+
+  /** All orders ask for the same triple. */
+  private void measureHub(int orderCount) throws IOException, InterruptedException {
+    timer.measureCall("schedule a hub", "orders: " + orderCount, (long) orderCount, () -> {
+      Window window = fixture.takeWindow(1);
+      Window _ = fixture.takeWindow(HUB_SLOT_COUNT);
+      List<Plan> orders = Stream.generate(() -> fixture.createFlight(fixture.getCells(1), window)).limit(orderCount).toList();
+      return service -> service.submitFlights(orders, fixture.getDuration(HUB_SLOT_COUNT));
+    });
+  }
+
+  private void measureZoneSync(int zoneCount) throws IOException, InterruptedException {
+    String file = fixture.formatZoneFile(zoneCount);
+    timer.measureCall("sync zones", "new zones: " + zoneCount, zoneCount, () -> {
+      String source = fixture.takeSource();
+      return service -> service.syncZones(fixture.getOperator(), source, file);
+    });
   }
 
   private void measureReads(int size) throws IOException, InterruptedException {

@@ -1,5 +1,7 @@
 package com.nightjar.skyway.bench.features;
 
+import java.util.stream.Collectors;
+import java.util.Locale;
 import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.SubmitAnswer;
@@ -140,6 +142,23 @@ public final class FeatureFixture {
         /* altitudeM= */ 15.0,
         /* speedMps= */ 30.0,
         /* groundElevationM= */ null);
+  }
+
+  /** Returns a GeoJSON file of permanent zones of about 20 cells each, east of all other plans. */
+  String formatZoneFile(int zoneCount) {
+    return IntStream.range(0, zoneCount)
+        .mapToObj(index -> String.format(Locale.ROOT,
+            """
+            {"type": "Feature", "properties": {"name": "zone-%d"}, "geometry": {"type": "Polygon",
+             "coordinates": [[[%.2f, %.2f], [%2$.2f, %.2f], [%.2f, %3$.2f], [%2$.2f, %3$.2f]]]}}
+            """,
+            index, -113 + index % 32 / 20.0, 38 + (int) (index / 32.0) / 20.0, 38.02 + (int) (index / 32.0) / 20.0, -112.98 + index % 32 / 20.0))
+        .collect(Collectors.joining(",", "{\"type\": \"FeatureCollection\", \"features\": [", "]}"));
+  }
+
+  /** Returns the name of a source of zones that has no closure yet. */
+  String takeSource() {
+    return "source-" + planCount++;
   }
 
   Plan createOrder(Constraint constraint) {

@@ -1,5 +1,9 @@
 package com.nightjar.skyway.bench.features;
 
+import com.nightjar.skyway.api.ZoneSyncAnswer;
+import com.nightjar.skyway.api.FlightBatchAnswer;
+import com.nightjar.skyway.model.AmendRequest;
+import java.time.Instant;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.nightjar.skyway.api.AlternativesAnswer;
 import com.nightjar.skyway.api.AnswerJson;
@@ -140,6 +144,31 @@ public final class HttpInterface implements ServiceInterface {
   public PlanStatus submitRoute(FlightCoordinates route) throws IOException, InterruptedException {
     return observeVerdict(
         callNode("/v1/flights", AnswerJson.formatAnswer(route), FlightAnswer.class).verdict());
+  }
+
+  @Override
+  public long submitFlights(List<Plan> flights, Duration maxDelay) throws IOException, InterruptedException {
+    byte[] body = AnswerJson.formatAnswer(Map.of("flights", flights.stream().map(flight -> Map.of("plan", flight)).toList()));
+    return callNode("/v1/flights/batch?max_delay_seconds=" + maxDelay.toSeconds(), body, FlightBatchAnswer.class).results().stream()
+        .filter(result -> result.flight() instanceof FlightAnswer flight && observeVerdict(flight.verdict()) == PlanStatus.ADMITTED)
+        .count();
+  }
+
+  @Override
+  public PlanStatus shiftFlight(PlanId id, Instant asOf, long shiftSeconds) throws IOException, InterruptedException {
+    byte[] body = PlanWriter.DEFAULT.formatAmendRequest(AmendRequest.ofShift(asOf, shiftSeconds));
+    return observeVerdict(callNode("/v1/plans/" + id + "/amend", body, SubmitAnswer.class));
+  }
+
+  @Override
+  public PlanStatus closeArea(Plan closure) throws IOException, InterruptedException {
+    return callNode("/v1/closures", PlanWriter.DEFAULT.formatPlan(closure), PlanAnswer.class).status();
+  }
+
+  @Override
+  public Integer syncZones(String operator, String source, String file) throws IOException, InterruptedException {
+    byte[] body = AnswerJson.formatAnswer(Map.of("operator", operator, "source", source, "zones", file));
+    return callNode("/v1/zones/sync", body, ZoneSyncAnswer.class).changes().size();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.bench.features;
 
+import java.time.Instant;
 import com.nightjar.skyway.api.AreaRequest;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.client.FlightCoordinates;
@@ -41,6 +42,16 @@ public interface ServiceInterface extends AutoCloseable {
   String readFeed(String after, int planCount) throws IOException, InterruptedException;
 
   PlanStatus submitRoute(FlightCoordinates route) throws IOException, InterruptedException;
+
+  /** Returns the number of admitted flights. */
+  long submitFlights(List<Plan> flights, Duration maxDelay) throws IOException, InterruptedException;
+
+  PlanStatus shiftFlight(PlanId id, Instant asOf, long shiftSeconds) throws IOException, InterruptedException;
+
+  PlanStatus closeArea(Plan closure) throws IOException, InterruptedException;
+
+  /** Returns the number of changes, or null if the interface sends no files. */
+  @Nullable Integer syncZones(String operator, String source, String file) throws IOException, InterruptedException;
 
   /** Returns the shortest delay at which {@code flight} fits. */
   long findDelaySeconds(Plan flight, Duration maxDelay) throws IOException, InterruptedException;

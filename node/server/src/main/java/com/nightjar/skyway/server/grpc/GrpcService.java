@@ -305,6 +305,11 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
   }
 
   @Override
+  public void syncZones(SkywayProto.ZoneSyncRequest request, StreamObserver<SkywayProto.ZoneSyncResponse> observer) {
+    answerUnary(request, observer, context -> services.zones().syncZones(context, ZoneSyncCodec.decodeRequest(request)).thenApply(ZoneSyncCodec::encodeAnswer));
+  }
+
+  @Override
   public void getClosure(
       SkywayProto.ClosureRequest request, StreamObserver<SkywayProto.ClosureResponse> observer) {
     answerUnary(

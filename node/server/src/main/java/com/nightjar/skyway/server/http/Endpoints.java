@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.http;
 
+import com.nightjar.skyway.server.closure.ZoneSyncRequest;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.nightjar.skyway.analysis.explanation.ExplanationJson;
 import com.nightjar.skyway.api.AnswerJson;
@@ -122,6 +123,7 @@ final class Endpoints {
                   .closeArea(context, parsePlan(request), request.getTimeParameter("as_of")));
       case GET_CLOSURE ->
           returnAnswer(services.closures().getClosure(context, request.getPlanId()));
+      case SYNC_ZONES -> returnAnswer(services.zones().syncZones(context, request.body().parseJson(ZoneSyncRequest::readRequest)));
       case CHECK_REVISION ->
           returnAnswer(
               services

@@ -33,6 +33,7 @@ final class RequestTrace {
         && route.requiresAdmission()
         && !route.isSubmission()
         && route != Route.CLOSE_AREA
+        && route != Route.SYNC_ZONES
         && route != Route.REVIEW_PLAN;
   }
 

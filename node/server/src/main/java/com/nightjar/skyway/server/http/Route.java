@@ -42,6 +42,7 @@ enum Route {
   CHECK_REVISION("POST", "/v1/plans/{id}/review/check"),
   CLOSE_AREA("POST", "/v1/closures", "as_of", "resent"),
   GET_CLOSURE("GET", "/v1/closures/{id}"),
+  SYNC_ZONES("POST", "/v1/zones/sync"),
   SUBMIT_FLIGHT("POST", "/v1/flights", "wait_ms", "resent", "max_delay_seconds"),
   SUBMIT_FLIGHTS("POST", "/v1/flights/batch", "wait_ms", "resent", "max_delay_seconds"),
   CONVERT_FLIGHT("POST", "/v1/flights/convert"),

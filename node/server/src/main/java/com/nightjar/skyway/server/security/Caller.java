@@ -78,11 +78,7 @@ public record Caller(
 
   /** Checks everything about filing {@code plan} except its targets. */
   public void authorizeFiling(Plan plan) {
-    if (operator != null && !operator.equals(plan.operator())) {
-      throw createForbidden(
-          "operator is \"%.128s\", expected the token's subject \"%s\""
-              .formatted(plan.operator(), operator));
-    }
+    requireSubject(plan.operator());
     requireScope(
         plan.options().change() == null || scopes.contains(Scope.CONFIGURATION),
         Scope.CONFIGURATION,
@@ -99,6 +95,12 @@ public record Caller(
         !plan.isEmergency() || isAuthority() || scopes.contains(Scope.EMERGENCY),
         Scope.EMERGENCY,
         "emergency");
+  }
+
+  /** Checks that the caller may file and replace the constraints of {@code owner}. */
+  public void authorizeConstraints(String owner) {
+    requireSubject(owner);
+    requireScope(scopes.contains(Scope.CONSTRAINTS), Scope.CONSTRAINTS, "constraints");
   }
 
   /** Checks that the caller may read plans and occupancy at all. */
@@ -151,6 +153,12 @@ public record Caller(
   void requireUnexpired(Instant now) {
     if (!now.isBefore(expiry)) {
       throw new RequestException(ErrorCode.UNAUTHENTICATED, "the token expired at " + expiry);
+    }
+  }
+
+  private void requireSubject(String owner) {
+    if (operator != null && !operator.equals(owner)) {
+      throw createForbidden("operator is \"%.128s\", expected the token's subject \"%s\"".formatted(owner, operator));
     }
   }
 

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.service;
 
+import com.nightjar.skyway.server.closure.ZoneSyncService;
 import com.nightjar.skyway.api.CellExpander;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.replica.ReplicaService;
@@ -60,6 +61,7 @@ public record ApiServices(
     FlightService flights,
     AmendService amendments,
     ClosureService closures,
+    ZoneSyncService zones,
     QuarantineService quarantine,
     NodeRecoveryService recovery,
     StatusService statuses,
@@ -156,6 +158,7 @@ public record ApiServices(
         flights,
         new AmendService(airspace, replica, plans, flights, workers),
         new ClosureService(airspace, calls, plans, reads, workers),
+        new ZoneSyncService(airspace, calls, plans, listings, workers),
         new QuarantineService(airspace, calls, listings, plans),
         new NodeRecoveryService(replica, config.layouts()),
         new StatusService(config, replica, plans, submissions, workers),

@@ -1,9 +1,6 @@
-package com.nightjar.skyway.client;
+package com.nightjar.skyway.api;
 
-import com.nightjar.skyway.api.ListedPlan;
-import com.nightjar.skyway.api.ListingAnswer;
-import com.nightjar.skyway.api.PlanStatus;
-import com.nightjar.skyway.api.SubmitAnswer;
+import java.time.Instant;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Amendments;
 import com.nightjar.skyway.model.Closures;
@@ -52,6 +49,21 @@ public final class ZoneSync {
   /** An import states a schedule by its occurrences in its last week. */
   private static final Duration OCCURRENCE_HORIZON = Duration.ofDays(8);
 
+  private static final int MIN_CANCELLATION_LIMIT = 10;
+
+  /** The calls that a run makes, from several threads. */
+  public interface Service {
+    Airspace getAirspace();
+
+    Instant readServiceTime();
+
+    /** Returns a page with content that reflects every acknowledged plan. Later calls reflect it. */
+    ListingAnswer listUnreplacedPlans(String operator, @Nullable String after);
+
+    /** Returns null if an equal plan was admitted earlier and has been replaced. */
+    @Nullable SubmitAnswer submitUnlessReplaced(Plan plan);
+  }
+
   /** What a run does with one zone. */
   public enum Action {
     ADD,
@@ -81,7 +93,8 @@ public final class ZoneSync {
     }
   }
 
-  private final SkywayClient client;
+  private final Service service;
+  private final int zoneCount;
   private final Airspace airspace;
   private final long startSlot;
   private final Map<String, List<ListedPlan>> activeByReference = new LinkedHashMap<>();
@@ -94,15 +107,16 @@ public final class ZoneSync {
    *
    * @param zones plans with only freezes, whose references identify them
    */
-  public ZoneSync(SkywayClient client, String operator, String source, List<Plan> zones) {
+  public ZoneSync(Service service, String operator, String source, List<Plan> zones) {
     if (!SOURCE_NAME.matcher(source).matches()) {
       throw RequestException.createInvalid(
           "source is \"%.80s\", expected 1 to 32 letters, digits, dots, hyphens or underscores",
           source);
     }
-    this.client = client;
-    airspace = client.getAirspace();
-    startSlot = airspace.getStartSlot(client.readServiceTime().getEpochSecond());
+    this.service = service;
+ zoneCount = zones.size();
+    airspace = service.getAirspace();
+    startSlot = airspace.getStartSlot(service.readServiceTime().getEpochSecond());
     String prefix = "zones/" + source + "/";
     readActiveClosures(operator, prefix);
     Set<String> references = new HashSet<>();
@@ -132,8 +146,22 @@ public final class ZoneSync {
     return sourceZones.stream().flatMap(zone -> Stream.ofNullable(findChange(zone))).toList();
   }
 
-  public List<Change> listChanges(Action action) {
-    return listChanges().stream().filter(change -> change.action() == action).toList();
+
+  /**
+   * Returns why the files may lack zones that are in force, or null. Such files are for {@link #closeZones}.
+   *
+   * @param zoneErrorCount what their import has left open
+   * @param maxCancellationCount null for 10, or a quarter of the zones if that is more
+   */
+  public @Nullable String findDefect(int zoneErrorCount, @Nullable Integer maxCancellationCount) {
+    if (zoneErrorCount > 0) {
+      return "%d zone(s), volume(s) or page(s) are NOT CLOSED".formatted(zoneErrorCount);
+    }
+    long cancellationCount = sourceZones.stream().filter(Zone::isRemoved).count();
+    int limit = Objects.requireNonNullElse(maxCancellationCount, Math.max(MIN_CANCELLATION_LIMIT, zoneCount / 4));
+    return cancellationCount <= limit
+        ? null
+        : "the files lack %1$d active zone(s); if they are complete, pass --max-cancellations %1$d".formatted(cancellationCount);
   }
 
   /** Applies every change. {@code onSaved} gets each plan that is admitted, on this thread. */
@@ -159,7 +187,7 @@ public final class ZoneSync {
                             ? Stream.of(id)
                             : streamIds(zone.equal())))),
         onSaved);
-    submitChanges(listChanges(Action.CANCEL).stream(), onSaved);
+    submitChanges(sourceZones.stream().filter(Zone::isRemoved).map(zone -> zone.createChange(Action.CANCEL, streamIds(zone.outdated()))), onSaved);
   }
 
   /** Closes the new and changed zones beside the active closures, and so reopens nothing. */
@@ -200,7 +228,7 @@ public final class ZoneSync {
   private void readActiveClosures(String operator, String prefix) {
     String after = null;
     do {
-      ListingAnswer page = client.listUnreplacedPlans(operator, after);
+      ListingAnswer page = service.listUnreplacedPlans(operator, after);
       for (ListedPlan listed : page.plans()) {
         Plan plan = Objects.requireNonNull(listed.plan());
         if (plan.reference().startsWith(prefix)
@@ -288,24 +316,17 @@ public final class ZoneSync {
   }
 
   private SubmitAnswer submitPlan(Plan plan) {
-    for (int retryCount = 0; ; retryCount++) {
-      try {
-        SubmitAnswer answer =
-            client.submitPlan(plan.withOptions(plan.options().withRetryCount(retryCount)));
-        if (answer.status() == PlanStatus.ADMITTED) {
-          return answer;
-        }
-        throw answer.status() == PlanStatus.PENDING
-            ? new RequestException(
-                ErrorCode.OUTCOME_UNKNOWN,
-                "\"%s\" is pending; repeat the sync".formatted(plan.reference()))
-            : new RequestException(
-                ErrorCode.UNAVAILABLE,
-                "another client changed \"%s\"; repeat the sync".formatted(plan.reference()));
-      } catch (InactivePlanException _) {
-        // An earlier run cancelled an equal plan, so the zone needs another id.
-      }
+    SubmitAnswer answer = null;
+    // If an earlier run has cancelled an equal plan, the zone needs another id.
+    for (int retryCount = 0; answer == null; retryCount++) {
+      answer = service.submitUnlessReplaced(plan.withOptions(plan.options().withRetryCount(retryCount)));
     }
+    if (answer.status() == PlanStatus.ADMITTED) {
+      return answer;
+    }
+    throw answer.status() == PlanStatus.PENDING
+        ? new RequestException(ErrorCode.OUTCOME_UNKNOWN, "\"%s\" is pending; repeat the sync".formatted(plan.reference()))
+        : new RequestException(ErrorCode.UNAVAILABLE, "another client changed \"%s\"; repeat the sync".formatted(plan.reference()));
   }
 
   private static Plan createPlan(String operator, String reference, List<Constraint> freezes) {

@@ -1,0 +1,52 @@
+package com.nightjar.skyway.server.closure;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.nightjar.skyway.api.AnswerJson;
+import com.nightjar.skyway.api.JsonInput;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request to make the closures of one source equal to the zones of a file.
+ *
+ * @param file in any format of zones that the importer reads
+ */
+@SuppressWarnings("ArrayRecordComponent") // Nobody modifies or compares the file.
+public record ZoneSyncRequest(String operator, String source, byte[] file, boolean isDryRun, @Nullable Integer maxCancellationCount, @Nullable Double groundElevationMeters, @Nullable Double groundVariationMeters, Set<String> ignoredAttributes) {
+  private static final List<String> FIELDS = List.of("operator", "source", "zones", "dry_run", "max_cancellations", "ground_elevation_m", "ground_variation_m", "ignore_attributes");
+
+  public static ZoneSyncRequest readRequest(JsonInput input) throws IOException {
+    String operator = "";
+    String source = "";
+    byte[] file = {};
+    boolean isDryRun = false;
+    Integer maxCancellationCount = null;
+    Double groundElevationMeters = null;
+    Double groundVariationMeters = null;
+    Set<String> ignoredAttributes = Set.of();
+    JsonInput.Fields fields = input.startObject(FIELDS);
+    while (fields.advanceField()) {
+      switch (fields.getName()) {
+        case "operator" -> operator = input.readString();
+        case "source" -> source = input.readString();
+        case "zones" -> file = encodeFile(input.readTree());
+        case "dry_run" -> isDryRun = input.readBoolean();
+        case "max_cancellations" -> maxCancellationCount = input.readInt(0, Integer.MAX_VALUE);
+        case "ground_elevation_m" -> groundElevationMeters = input.readDouble();
+        case "ground_variation_m" -> groundVariationMeters = input.readDouble();
+        case "ignore_attributes" -> ignoredAttributes = Set.copyOf(input.readList(JsonInput::readString));
+        default -> throw fields.createUnhandled();
+      }
+    }
+    fields.requireFields(List.of("operator", "source", "zones"));
+    return new ZoneSyncRequest(operator, source, file, isDryRun, maxCancellationCount, groundElevationMeters, groundVariationMeters, ignoredAttributes);
+  }
+
+  /** A string is the text of a file, such as XML. */
+  private static byte[] encodeFile(JsonNode zones) {
+    return zones.isTextual() ? zones.textValue().getBytes(StandardCharsets.UTF_8) : AnswerJson.formatAnswer(zones);
+  }
+}

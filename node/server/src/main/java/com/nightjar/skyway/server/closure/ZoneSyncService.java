@@ -1,0 +1,170 @@
+package com.nightjar.skyway.server.closure;
+
+import com.nightjar.skyway.api.Consistency;
+import com.nightjar.skyway.api.ListingAnswer;
+import com.nightjar.skyway.api.SubmitAnswer;
+import com.nightjar.skyway.api.ZoneSync;
+import com.nightjar.skyway.api.ZoneSyncAnswer;
+import com.nightjar.skyway.importer.ImportOptions;
+import com.nightjar.skyway.importer.Importer;
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.server.filing.PlanService;
+import com.nightjar.skyway.server.read.ListRequest;
+import com.nightjar.skyway.server.read.ListingService;
+import com.nightjar.skyway.server.read.PageRequest;
+import com.nightjar.skyway.server.request.Failures;
+import com.nightjar.skyway.server.request.ReplicaCalls;
+import com.nightjar.skyway.server.request.RequestContext;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a {@link ZoneSync} in the node, on a virtual thread. It runs one at a time, which bounds the
+ * CPU time and memory of imports. A run continues after its client has left.
+ */
+public final class ZoneSyncService {
+  private static final Pattern OPTION_NAME = Pattern.compile("--(max-cancellations|ground-elevation-m|ground-variation-m|ignore-attributes)\\b");
+
+  private final Supplier<Airspace> airspace;
+  private final ReplicaCalls replica;
+  private final PlanService plans;
+  private final ListingService listings;
+  private final Executor workers;
+  private final Semaphore runPermit = new Semaphore(1);
+
+  public ZoneSyncService(Supplier<Airspace> airspace, ReplicaCalls replica, PlanService plans, ListingService listings, Executor workers) {
+    this.airspace = airspace;
+    this.replica = replica;
+    this.plans = plans;
+    this.listings = listings;
+    this.workers = workers;
+  }
+
+  public CompletableFuture<ZoneSyncAnswer> syncZones(RequestContext context, ZoneSyncRequest request) {
+    context.caller().authorizeConstraints(request.operator());
+    if (!runPermit.tryAcquire()) {
+      throw new RequestException(ErrorCode.OVERLOADED, "the node is running another sync of zones, and runs one at a time");
+    }
+    Run run = new Run(context);
+    return CompletableFuture.supplyAsync(() -> run.syncZones(request), Thread::startVirtualThread)
+        .handle((answer, failure) -> {
+          runPermit.release();
+          if (failure == null) {
+            return answer;
+          }
+          RequestException error = Failures.getWriteFailure(failure, run.hasSubmitted);
+          throw new RequestException(error.getCode(), renameOptions(String.valueOf(error.getMessage())));
+        });
+  }
+
+  private static String renameOptions(String message) {
+    return OPTION_NAME.matcher(message).replaceAll(match -> match.group(1).replace('-', '_'));
+  }
+
+  private final class Run implements ZoneSync.Service {
+    private final RequestContext context;
+    private final AtomicLong session;
+    private volatile boolean hasSubmitted;
+
+    Run(RequestContext context) {
+      this.context = context;
+      session = new AtomicLong(context.session());
+    }
+
+    ZoneSyncAnswer syncZones(ZoneSyncRequest request) {
+      ImportOptions options = ImportOptions.createForZones(request.groundElevationMeters(), request.groundVariationMeters(), request.ignoredAttributes());
+      Importer importer = new Importer(getAirspace(), options, readServiceTime());
+      List<Plan> zones;
+      try {
+        zones = importer.importZones(new ByteArrayInputStream(request.file()), request.operator());
+      } catch (IOException error) {
+        throw RequestException.createInvalid("zones is unreadable: %.200s", String.valueOf(error.getMessage()));
+      }
+      ZoneSync sync = new ZoneSync(this, request.operator(), request.source(), zones);
+      String defect = sync.findDefect(importer.countZoneErrors(), request.maxCancellationCount());
+      List<ZoneSyncAnswer.Entry> changes = new ArrayList<>();
+      List<String> sessions = new ArrayList<>();
+      BiConsumer<ZoneSync.Change, SubmitAnswer> onSaved = (change, answer) -> {
+        changes.add(ZoneSyncAnswer.Entry.of(change, answer));
+        sessions.add(answer.session());
+      };
+      if (request.isDryRun()) {
+        sync.listChanges().forEach(change -> changes.add(ZoneSyncAnswer.Entry.of(change, null)));
+      } else if (defect == null) {
+        sync.applyChanges(onSaved);
+      } else {
+        sync.closeZones(onSaved);
+      }
+      return new ZoneSyncAnswer(
+          zones.size(),
+          changes,
+          importer.listWarnings().stream().map(ZoneSyncService::renameOptions).toList(),
+          defect == null ? null : renameOptions(defect),
+          sessions.stream().max(Comparator.naturalOrder()).orElse(null));
+    }
+
+    @Override
+    public Airspace getAirspace() {
+      return airspace.get();
+    }
+
+    @Override
+    public Instant readServiceTime() {
+      return Instant.EPOCH.plusNanos(replica.getTimeNanos());
+    }
+
+    @Override
+    public ListingAnswer listUnreplacedPlans(String operator, @Nullable String after) {
+      ListingAnswer page = awaitResult(listings.listPlans(
+          createContext(Consistency.LATEST),
+          PageRequest.parsePage(after, PageRequest.DEFAULT_LIMIT).omitArchived(true),
+          new ListRequest(operator, null, true, null, null, null),
+          /* includesPlan= */ true));
+      advanceSession(page.appliedSet().through());
+      return page;
+    }
+
+    @Override
+    public @Nullable SubmitAnswer submitUnlessReplaced(Plan plan) {
+      hasSubmitted = true;
+      SubmitAnswer answer = awaitResult(plans.submitPlan(createContext(Consistency.DEFAULT), plan, PlanService.DEFAULT_WAIT_MILLIS, Function.identity()));
+      advanceSession(answer.session());
+      return answer.replacedBy() == null || plan.constraints().isEmpty() ? answer : null;
+    }
+
+    private RequestContext createContext(Consistency consistency) {
+      return new RequestContext(context.caller(), session.get(), workers, consistency, context.account());
+    }
+
+    private void advanceSession(String position) {
+      session.accumulateAndGet(Positions.parsePosition("session", position), Math::max);
+    }
+
+    private <T> T awaitResult(CompletableFuture<T> call) {
+      replica.flushRequests();
+      try {
+        return call.join();
+      } catch (CompletionException failure) {
+        throw Failures.getRequestException(failure);
+      }
+    }
+  }
+}

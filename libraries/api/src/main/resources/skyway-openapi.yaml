@@ -59,6 +59,7 @@ paths:
         - {name: filed_from, in: query, schema: {$ref: "#/components/schemas/Time"}}
         - {name: filed_to, in: query, description: Exclusive., schema: {$ref: "#/components/schemas/Time"}}
         - {name: changes, in: query, description: Also lists the changes of the configuration., schema: {type: string, enum: ["true"]}}
+        - {name: reference_prefix, in: query, description: Only the plans whose reference starts with this., schema: {type: string}}
         - name: reference
           in: query
           description: Needs operator, and excludes the other filters.

@@ -110,7 +110,7 @@ final class PlanSelector {
     long nowNanos = Instant.EPOCH.until(client.readServiceTime()).toNanos();
     String after = null;
     do {
-      ListingAnswer page = client.listUnreplacedPlans(owner, after);
+      ListingAnswer page = client.listUnreplacedPlans(owner, reference, after);
       page.plans().stream()
           .filter(listed ->
               reference.equals(listed.reference())

@@ -30,6 +30,7 @@ final class ZoneFileOptions {
   Set<String> ignoredAttributes = new HashSet<>();
 
   ImportOptions createOptions() {
-    return ImportOptions.createForZones(groundElevationMeters, groundVariationMeters, ignoredAttributes);
+    return ImportOptions.createForZones(
+        groundElevationMeters, groundVariationMeters, ignoredAttributes);
   }
 }

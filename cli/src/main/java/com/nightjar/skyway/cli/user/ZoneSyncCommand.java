@@ -1,10 +1,10 @@
 package com.nightjar.skyway.cli.user;
 
-import com.nightjar.skyway.api.ZoneSyncAnswer;
 import com.nightjar.skyway.api.SubmitAnswer;
+import com.nightjar.skyway.api.ZoneSync;
+import com.nightjar.skyway.api.ZoneSyncAnswer;
 import com.nightjar.skyway.cli.ConnectionOptions;
 import com.nightjar.skyway.client.SkywayClient;
-import com.nightjar.skyway.api.ZoneSync;
 import com.nightjar.skyway.importer.Importer;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.RequestException;

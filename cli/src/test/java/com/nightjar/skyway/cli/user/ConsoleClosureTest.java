@@ -353,21 +353,31 @@ final class ConsoleClosureTest {
   @Test
   void showsPermitsContactsAndVersions() throws Exception {
     String cells = "\"cells\": [\"%x\"]".formatted(cell);
-    String reservations = "\"reservations\": [{%s, \"layers\": [1], \"start\": 0, \"end\": 60}]".formatted(cells);
+    String reservations =
+        "\"reservations\": [{%s, \"layers\": [1], \"start\": 0, \"end\": 60}]".formatted(cells);
     String aircraft = "\"aircraft_id\": \"N123AB\", \"contact\": \"+1 555 0100\"";
     PlanId first = fixture.submitPlan("acme", "first", ADMITTED, reservations);
-    PlanId second = fixture.submitPlan("acme", "second", ADMITTED, reservations, formatTarget(first));
-    PlanId third = fixture.submitPlan("acme", "third", ADMITTED, reservations, aircraft, formatTarget(second));
+    PlanId second =
+        fixture.submitPlan("acme", "second", ADMITTED, reservations, formatTarget(first));
+    PlanId third =
+        fixture.submitPlan("acme", "third", ADMITTED, reservations, aircraft, formatTarget(second));
     PlanId permitted = fixture.submitPlan("bolt", "survey", ADMITTED, reservations);
-    PlanId closure = fixture.submitPlan("authority", "airport", ADMITTED,
-        ConsoleFixture.formatConstraint("\"freeze\", %s, \"exempt_operators\": [\"bolt\"], \"binds_emergencies\": true".formatted(cells)));
+    PlanId closure =
+        fixture.submitPlan(
+            "authority",
+            "airport",
+            ADMITTED,
+            ConsoleFixture.formatConstraint(
+                "\"freeze\", %s, \"exempt_operators\": [\"bolt\"], \"binds_emergencies\": true"
+                    .formatted(cells)));
     String row = "#plan-detail tr[data-key='%s']";
 
     showPlan(closure);
 
     browser.waitForText("#plan-detail", "also for emergencies, with a permit for", "bolt");
     browser.waitForText(row.formatted(third), "not cleared", "N123AB", "+1 555 0100");
-    assertThat(browser.waitForText(row.formatted(permitted), "admitted")).doesNotContain("not cleared");
+    assertThat(browser.waitForText(row.formatted(permitted), "admitted"))
+        .doesNotContain("not cleared");
 
     fixture.signIn(browser, 0, "acme", "plans?id=" + second);
 
@@ -375,7 +385,9 @@ final class ConsoleClosureTest {
     browser.waitForText(row.formatted(third), "not cleared");
     browser.setViewportWidth(390);
     try {
-      browser.waitForScript("[...document.querySelectorAll('.scrollable')].every(table => table.scrollWidth <= table.clientWidth)", "true");
+      browser.waitForScript(
+          "[...document.querySelectorAll('.scrollable')].every(table => table.scrollWidth <= table.clientWidth)",
+          "true");
     } finally {
       browser.evaluateScript("document.querySelector('#plan-detail table').scrollIntoView()");
       browser.saveScreenshot("versions");

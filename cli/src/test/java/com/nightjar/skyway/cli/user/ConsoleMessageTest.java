@@ -1,7 +1,5 @@
 package com.nightjar.skyway.cli.user;
 
-import com.nightjar.skyway.client.SkywayClient;
-import java.util.ArrayList;
 import static com.nightjar.skyway.api.PlanStatus.ADMITTED;
 import static com.nightjar.skyway.api.PlanStatus.QUARANTINED;
 import static com.nightjar.skyway.cli.user.ConsoleFixture.QUARANTINED_CONSTRAINT;
@@ -10,11 +8,13 @@ import static com.nightjar.skyway.cli.user.ConsoleFixture.formatFlight;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.api.PlanStatus;
+import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.PlanId;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -145,7 +145,8 @@ final class ConsoleMessageTest {
     fixture.signIn(browser, 0, "inspector", "quarantine?id=" + ids.get(105));
 
     browser.waitForText("#queue .card:last-child", "queued 105");
-    assertThat(browser.waitForText("#plan-detail", "Dismissed by", "Quarantined:")).doesNotContain("listed for review");
+    assertThat(browser.waitForText("#plan-detail", "Dismissed by", "Quarantined:"))
+        .doesNotContain("listed for review");
     // The other tests expect their plans on the first page, and their reviews among the latest.
     ids.forEach(id -> inspector.reviewPlan(id, null));
   }
@@ -192,7 +193,10 @@ final class ConsoleMessageTest {
     browser.enterText("#search-text", "");
     browser.enterText("#operator", "courier", Keys.ENTER);
 
-    assertThat(browser.waitForText("#plan-list", "The operator's newest plans", id.toString().substring(40))).doesNotContain("unrelated");
+    assertThat(
+            browser.waitForText(
+                "#plan-list", "The operator's newest plans", id.toString().substring(40)))
+        .doesNotContain("unrelated");
   }
 
   @Test

@@ -1,18 +1,18 @@
 package com.nightjar.skyway.cli.user;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.Locale;
-import com.nightjar.skyway.api.AnswerJson;
-import com.nightjar.skyway.api.ZoneSyncAnswer;
 import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.FeedEvent;
+import com.nightjar.skyway.api.ListedPlan;
+import com.nightjar.skyway.api.ZoneSync;
+import com.nightjar.skyway.api.ZoneSyncAnswer;
 import com.nightjar.skyway.cli.CommandResult;
 import com.nightjar.skyway.client.Feed;
 import com.nightjar.skyway.client.SkywayClient;
-import com.nightjar.skyway.api.ZoneSync;
 import com.nightjar.skyway.importer.AreaRole;
 import com.nightjar.skyway.importer.ImportOptions;
 import com.nightjar.skyway.importer.Importer;
@@ -30,6 +30,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -61,6 +62,9 @@ class ZoneSyncClusterTest extends AbstractFlightClusterTest {
     assertThat(listActions(runSync("basic", first)))
         .containsExactly("add c", "replace b", "cancel d");
     assertThat(listClosedIndexes("basic")).containsExactly(0, 1, 2, 5);
+    assertThat(authority.listUnreplacedPlans("basic", "zones/oth", null).plans())
+        .extracting(ListedPlan::reference)
+        .containsExactly("zones/other/c");
   }
 
   /** Two zones exchange their areas, and a third is renamed. That takes 6 plans. */
@@ -184,7 +188,8 @@ class ZoneSyncClusterTest extends AbstractFlightClusterTest {
 
   @Test
   void nodeSyncsAFileLikeTheCommand() throws IOException {
-    assertThat(listActions(postSync("http", formatZones("a0 b1 c2")))).containsExactly("add a", "add b", "add c");
+    assertThat(listActions(postSync("http", formatZones("a0 b1 c2"))))
+        .containsExactly("add a", "add b", "add c");
     assertThat(listActions(runSync("http", formatZones("a0 b1 c2")))).isEmpty();
     String text = AnswerJson.MAPPER.writeValueAsString(formatZones("a3 c2"));
 
@@ -197,19 +202,26 @@ class ZoneSyncClusterTest extends AbstractFlightClusterTest {
     assertThat(listClosedIndexes("http")).containsExactly(0, 1, 2, 3);
     assertThat(listActions(postSync("http", text))).containsExactly("replace a", "cancel b");
     for (String invalid : List.of("\"\"", "{}", "[", formatFile(), text + ", \"unknown\": 1")) {
-      assertThatThrownBy(() -> postSync("http", invalid)).isInstanceOfSatisfying(RequestException.class, error -> assertThat(error.getCode()).as(invalid).isEqualTo(ErrorCode.INVALID_REQUEST));
+      assertThatThrownBy(() -> postSync("http", invalid))
+          .isInstanceOfSatisfying(
+              RequestException.class,
+              error ->
+                  assertThat(error.getCode()).as(invalid).isEqualTo(ErrorCode.INVALID_REQUEST));
     }
     assertThat(listClosedIndexes("http")).containsExactly(2, 3);
-    assertThat(listActions(postSync("http", formatZones("a0 b1 c2")))).containsExactly("add b", "replace a");
+    assertThat(listActions(postSync("http", formatZones("a0 b1 c2"))))
+        .containsExactly("add b", "replace a");
     assertThat(listClosedIndexes("http")).containsExactly(0, 1, 2);
   }
 
   @Test
   void nodeSyncsOnlyForTheSubjectOfATokenWithScopeConstraints() throws IOException {
     try (SkywayClient pilot = SkywayClient.connect(cluster.createConfig("pilot", 0))) {
-      assertThatThrownBy(() -> postSync(pilot, "pilot", formatZones("a0"))).hasMessageContaining("expected scope constraints");
+      assertThatThrownBy(() -> postSync(pilot, "pilot", formatZones("a0")))
+          .hasMessageContaining("expected scope constraints");
     }
-    assertThatThrownBy(() -> postSync(authority, "pilot", formatZones("a0"))).hasMessageContaining("expected the token's subject");
+    assertThatThrownBy(() -> postSync(authority, "pilot", formatZones("a0")))
+        .hasMessageContaining("expected the token's subject");
   }
 
   @Test
@@ -277,13 +289,22 @@ class ZoneSyncClusterTest extends AbstractFlightClusterTest {
   }
 
   private ZoneSyncAnswer postSync(SkywayClient client, String operator, String zones) {
-    String body = "{\"operator\": \"%s\", \"source\": \"ch\", \"zones\": %s}".formatted(operator, zones);
-    return client.callNode(client.getCluster().topology().nodes().get(1), "/v1/zones/sync", body.getBytes(StandardCharsets.UTF_8), ZoneSyncAnswer.class);
+    String body =
+        "{\"operator\": \"%s\", \"source\": \"ch\", \"zones\": %s}".formatted(operator, zones);
+    return client.callNode(
+        client.getCluster().topology().nodes().get(1),
+        "/v1/zones/sync",
+        body.getBytes(StandardCharsets.UTF_8),
+        ZoneSyncAnswer.class);
   }
 
   private static List<String> listActions(ZoneSyncAnswer answer) {
     assertThat(answer.defect()).isNull();
-    return answer.changes().stream().map(entry -> entry.action().name().toLowerCase(Locale.ROOT) + entry.reference().replace("zones/ch/", " ")).toList();
+    return answer.changes().stream()
+        .map(entry ->
+            entry.action().name().toLowerCase(Locale.ROOT)
+                + entry.reference().replace("zones/ch/", " "))
+        .toList();
   }
 
   private CommandResult runSync(String operator, String file) throws IOException {

@@ -1,7 +1,6 @@
 package com.nightjar.skyway.lab;
 
 import com.google.protobuf.ByteString;
-import java.time.Instant;
 import com.google.protobuf.Timestamp;
 import com.nightjar.skyway.api.AreaRequest;
 import com.nightjar.skyway.api.PlanStatus;
@@ -26,6 +25,7 @@ import io.grpc.TlsChannelCredentials;
 import io.grpc.stub.MetadataUtils;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -187,28 +187,51 @@ final class GrpcInterface implements ServiceInterface {
 
   @Override
   public long submitFlights(List<Plan> flights, Duration maxDelay) {
-    SkywayProto.FlightBatchRequest.Builder request = SkywayProto.FlightBatchRequest.newBuilder().setMaxDelaySeconds(maxDelay.toSeconds()).setSession(session.getToken());
+    SkywayProto.FlightBatchRequest.Builder request =
+        SkywayProto.FlightBatchRequest.newBuilder()
+            .setMaxDelaySeconds(maxDelay.toSeconds())
+            .setSession(session.getToken());
     flights.forEach(flight -> request.addFlightsBuilder().setPlan(PlanEncoder.encodePlan(flight)));
     return createStub().submitFlights(request.build()).getResultsList().stream()
-        .filter(result -> result.hasFlight() && observeVerdict(result.getFlight().getVerdict()) == PlanStatus.ADMITTED)
+        .filter(result ->
+            result.hasFlight()
+                && observeVerdict(result.getFlight().getVerdict()) == PlanStatus.ADMITTED)
         .count();
   }
 
   @Override
   public PlanStatus shiftFlight(PlanId id, Instant asOf, long shiftSeconds) {
-    SkywayProto.AmendRequest.Builder request = SkywayProto.AmendRequest.newBuilder().setId(id.toString()).setShiftSeconds(shiftSeconds).setSession(session.getToken());
+    SkywayProto.AmendRequest.Builder request =
+        SkywayProto.AmendRequest.newBuilder()
+            .setId(id.toString())
+            .setShiftSeconds(shiftSeconds)
+            .setSession(session.getToken());
     request.getAsOfBuilder().setSeconds(asOf.getEpochSecond());
     return observeVerdict(createStub().amendPlan(request.build()));
   }
 
   @Override
   public PlanStatus closeArea(Plan closure) {
-    return observeVerdict(createStub().closeArea(SkywayProto.CloseAreaRequest.newBuilder().setPlan(PlanEncoder.encodePlan(closure)).setSession(session.getToken()).build()).getVerdict());
+    return observeVerdict(
+        createStub()
+            .closeArea(
+                SkywayProto.CloseAreaRequest.newBuilder()
+                    .setPlan(PlanEncoder.encodePlan(closure))
+                    .setSession(session.getToken())
+                    .build())
+            .getVerdict());
   }
 
   @Override
   public Integer syncZones(String operator, String source, String file) {
-    return createStub().syncZones(SkywayProto.ZoneSyncRequest.newBuilder().setOperator(operator).setSource(source).setZones(ByteString.copyFromUtf8(file)).build()).getChangesCount();
+    return createStub()
+        .syncZones(
+            SkywayProto.ZoneSyncRequest.newBuilder()
+                .setOperator(operator)
+                .setSource(source)
+                .setZones(ByteString.copyFromUtf8(file))
+                .build())
+        .getChangesCount();
   }
 
   @Override

@@ -1,6 +1,5 @@
 package com.nightjar.skyway.api;
 
-import java.time.Instant;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Amendments;
 import com.nightjar.skyway.model.Closures;
@@ -16,6 +15,7 @@ import com.nightjar.skyway.model.References;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Window;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -57,8 +57,11 @@ public final class ZoneSync {
 
     Instant readServiceTime();
 
-    /** Returns a page with content that reflects every acknowledged plan. Later calls reflect it. */
-    ListingAnswer listUnreplacedPlans(String operator, @Nullable String after);
+    /**
+     * Returns a page with content that reflects every acknowledged plan. Later calls reflect it.
+     */
+    ListingAnswer listUnreplacedPlans(
+        String operator, String referencePrefix, @Nullable String after);
 
     /** Returns null if an equal plan was admitted earlier and has been replaced. */
     @Nullable SubmitAnswer submitUnlessReplaced(Plan plan);
@@ -114,7 +117,7 @@ public final class ZoneSync {
           source);
     }
     this.service = service;
- zoneCount = zones.size();
+    zoneCount = zones.size();
     airspace = service.getAirspace();
     startSlot = airspace.getStartSlot(service.readServiceTime().getEpochSecond());
     String prefix = "zones/" + source + "/";
@@ -146,9 +149,9 @@ public final class ZoneSync {
     return sourceZones.stream().flatMap(zone -> Stream.ofNullable(findChange(zone))).toList();
   }
 
-
   /**
-   * Returns why the files may lack zones that are in force, or null. Such files are for {@link #closeZones}.
+   * Returns why the files may lack zones that are in force, or null. Such files are for {@link
+   * #closeZones}.
    *
    * @param zoneErrorCount what their import has left open
    * @param maxCancellationCount null for 10, or a quarter of the zones if that is more
@@ -158,10 +161,13 @@ public final class ZoneSync {
       return "%d zone(s), volume(s) or page(s) are NOT CLOSED".formatted(zoneErrorCount);
     }
     long cancellationCount = sourceZones.stream().filter(Zone::isRemoved).count();
-    int limit = Objects.requireNonNullElse(maxCancellationCount, Math.max(MIN_CANCELLATION_LIMIT, zoneCount / 4));
+    int limit =
+        Objects.requireNonNullElse(
+            maxCancellationCount, Math.max(MIN_CANCELLATION_LIMIT, zoneCount / 4));
     return cancellationCount <= limit
         ? null
-        : "the files lack %1$d active zone(s); if they are complete, pass --max-cancellations %1$d".formatted(cancellationCount);
+        : "the files lack %1$d active zone(s); if they are complete, pass --max-cancellations %1$d"
+            .formatted(cancellationCount);
   }
 
   /** Applies every change. {@code onSaved} gets each plan that is admitted, on this thread. */
@@ -187,7 +193,11 @@ public final class ZoneSync {
                             ? Stream.of(id)
                             : streamIds(zone.equal())))),
         onSaved);
-    submitChanges(sourceZones.stream().filter(Zone::isRemoved).map(zone -> zone.createChange(Action.CANCEL, streamIds(zone.outdated()))), onSaved);
+    submitChanges(
+        sourceZones.stream()
+            .filter(Zone::isRemoved)
+            .map(zone -> zone.createChange(Action.CANCEL, streamIds(zone.outdated()))),
+        onSaved);
   }
 
   /** Closes the new and changed zones beside the active closures, and so reopens nothing. */
@@ -228,7 +238,7 @@ public final class ZoneSync {
   private void readActiveClosures(String operator, String prefix) {
     String after = null;
     do {
-      ListingAnswer page = service.listUnreplacedPlans(operator, after);
+      ListingAnswer page = service.listUnreplacedPlans(operator, prefix, after);
       for (ListedPlan listed : page.plans()) {
         Plan plan = Objects.requireNonNull(listed.plan());
         if (plan.reference().startsWith(prefix)
@@ -319,14 +329,19 @@ public final class ZoneSync {
     SubmitAnswer answer = null;
     // If an earlier run has cancelled an equal plan, the zone needs another id.
     for (int retryCount = 0; answer == null; retryCount++) {
-      answer = service.submitUnlessReplaced(plan.withOptions(plan.options().withRetryCount(retryCount)));
+      answer =
+          service.submitUnlessReplaced(plan.withOptions(plan.options().withRetryCount(retryCount)));
     }
     if (answer.status() == PlanStatus.ADMITTED) {
       return answer;
     }
     throw answer.status() == PlanStatus.PENDING
-        ? new RequestException(ErrorCode.OUTCOME_UNKNOWN, "\"%s\" is pending; repeat the sync".formatted(plan.reference()))
-        : new RequestException(ErrorCode.UNAVAILABLE, "another client changed \"%s\"; repeat the sync".formatted(plan.reference()));
+        ? new RequestException(
+            ErrorCode.OUTCOME_UNKNOWN,
+            "\"%s\" is pending; repeat the sync".formatted(plan.reference()))
+        : new RequestException(
+            ErrorCode.UNAVAILABLE,
+            "another client changed \"%s\"; repeat the sync".formatted(plan.reference()));
   }
 
   private static Plan createPlan(String operator, String reference, List<Constraint> freezes) {

@@ -1,12 +1,10 @@
 package com.nightjar.skyway.client;
 
-import org.jspecify.annotations.Nullable;
-import java.time.Instant;
-import com.nightjar.skyway.api.ListingAnswer;
-import com.nightjar.skyway.api.ZoneSync;
 import com.nightjar.skyway.api.ListedPlan;
+import com.nightjar.skyway.api.ListingAnswer;
 import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.api.SubmitAnswer;
+import com.nightjar.skyway.api.ZoneSync;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Amendments;
 import com.nightjar.skyway.model.AreaSelection;
@@ -19,9 +17,11 @@ import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanParts;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Window;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** The calls on a saved closure that take several requests. */
 final class ClosureCalls {
@@ -111,8 +111,9 @@ final class ClosureCalls {
     }
 
     @Override
-    public ListingAnswer listUnreplacedPlans(String operator, @Nullable String after) {
-      return client.listUnreplacedPlans(operator, after);
+    public ListingAnswer listUnreplacedPlans(
+        String operator, String referencePrefix, @Nullable String after) {
+      return client.listUnreplacedPlans(operator, referencePrefix, after);
     }
 
     @Override

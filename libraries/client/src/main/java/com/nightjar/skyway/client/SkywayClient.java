@@ -1,6 +1,5 @@
 package com.nightjar.skyway.client;
 
-import com.nightjar.skyway.api.ZoneSync;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.nightjar.skyway.api.AlternativesAnswer;
 import com.nightjar.skyway.api.AnswerJson;
@@ -23,6 +22,7 @@ import com.nightjar.skyway.api.Rfc3339;
 import com.nightjar.skyway.api.StateAnswer;
 import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.api.ViolationsAnswer;
+import com.nightjar.skyway.api.ZoneSync;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.AmendRequest;
 import com.nightjar.skyway.model.Amendments;
@@ -420,6 +420,12 @@ public final class SkywayClient implements AutoCloseable {
    * session then covers the page, so no node takes a plan that it omits for an active one.
    */
   public ListingAnswer listUnreplacedPlans(String operator, @Nullable String after) {
+    return listUnreplacedPlans(operator, "", after);
+  }
+
+  /** Does the same for the references that start with {@code referencePrefix}. */
+  public ListingAnswer listUnreplacedPlans(
+      String operator, String referencePrefix, @Nullable String after) {
     ListingAnswer page =
         readJson(
             caller.createReadTarget(
@@ -427,6 +433,8 @@ public final class SkywayClient implements AutoCloseable {
                 Consistency.LATEST,
                 "operator",
                 operator,
+                "reference_prefix",
+                referencePrefix.isEmpty() ? null : referencePrefix,
                 "after",
                 after),
             ListingAnswer.class);

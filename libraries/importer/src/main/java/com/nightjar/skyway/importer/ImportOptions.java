@@ -107,8 +107,23 @@ public record ImportOptions(
   }
 
   /** Returns the options of a file in which every geometry is a closure. */
-  public static ImportOptions createForZones(@Nullable Double groundElevationMeters, @Nullable Double groundVariationMeters, Set<String> ignoredAttributes) {
-    return new ImportOptions(null, null, null, null, groundElevationMeters, AreaRole.CLOSURE, Margins.DEFAULT, ignoredAttributes, groundVariationMeters, MissionOptions.NONE, /* startsInAir= */ false, VerticalSpeeds.DEFAULT);
+  public static ImportOptions createForZones(
+      @Nullable Double groundElevationMeters,
+      @Nullable Double groundVariationMeters,
+      Set<String> ignoredAttributes) {
+    return new ImportOptions(
+        null,
+        null,
+        null,
+        null,
+        groundElevationMeters,
+        AreaRole.CLOSURE,
+        Margins.DEFAULT,
+        ignoredAttributes,
+        groundVariationMeters,
+        MissionOptions.NONE,
+        /* startsInAir= */ false,
+        VerticalSpeeds.DEFAULT);
   }
 
   public ImportOptions withStartInAir(boolean newStartsInAir) {

@@ -1,8 +1,5 @@
 package com.nightjar.skyway.bench.features;
 
-import org.jspecify.annotations.Nullable;
-import com.nightjar.skyway.model.AmendRequest;
-import java.time.Instant;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.nightjar.skyway.api.AreaRequest;
 import com.nightjar.skyway.api.FeedEvent;
@@ -11,12 +8,15 @@ import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.client.Feed;
 import com.nightjar.skyway.client.FlightCoordinates;
 import com.nightjar.skyway.client.SkywayClient;
+import com.nightjar.skyway.model.AmendRequest;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Window;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Calls a node through the Java client, which the caller closes. */
 public record ClientInterface(SkywayClient client) implements ServiceInterface {
@@ -78,7 +78,10 @@ public record ClientInterface(SkywayClient client) implements ServiceInterface {
 
   @Override
   public long submitFlights(List<Plan> flights, Duration maxDelay) {
-    return client.submitFlights(flights, maxDelay).stream().filter(answer -> Objects.requireNonNull(answer.join().verdict()).status() == PlanStatus.ADMITTED).count();
+    return client.submitFlights(flights, maxDelay).stream()
+        .filter(answer ->
+            Objects.requireNonNull(answer.join().verdict()).status() == PlanStatus.ADMITTED)
+        .count();
   }
 
   @Override

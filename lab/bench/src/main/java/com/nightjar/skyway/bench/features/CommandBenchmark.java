@@ -88,7 +88,17 @@ public record CommandBenchmark(
     }
     for (int zoneCount : List.of(1, DailyCallBenchmark.LARGE_ZONE_COUNT)) {
       Path file = writeFile(fixture.formatZoneFile(zoneCount));
-      timer.measureCall("zones sync", "new zones: " + zoneCount, zoneCount, () -> createCall("zones", "sync", file, "--operator=" + fixture.getOperator(), "--source=" + fixture.takeSource()));
+      timer.measureCall(
+          "zones sync",
+          "new zones: " + zoneCount,
+          zoneCount,
+          () ->
+              createCall(
+                  "zones",
+                  "sync",
+                  file,
+                  "--operator=" + fixture.getOperator(),
+                  "--source=" + fixture.takeSource()));
     }
     if (fixture.canQuarantine()) {
       timer.measureCall(
@@ -161,8 +171,13 @@ public record CommandBenchmark(
     Window window = fixture.takeWindow(1);
     fixture.saveFlights(size, window);
     PlanId id = fixture.saveFreeze(size, window).id();
-    timer.measureCall("flights --under", "plans: " + size, size, () -> createCall("flights", "--under=" + id));
-    timer.measureCall("permit", "cells: " + size, 1, () -> createCall("permit", id, "--grant=" + UUID.randomUUID()));
+    timer.measureCall(
+        "flights --under", "plans: " + size, size, () -> createCall("flights", "--under=" + id));
+    timer.measureCall(
+        "permit",
+        "cells: " + size,
+        1,
+        () -> createCall("permit", id, "--grant=" + UUID.randomUUID()));
   }
 
   private CallTimer.Call<CommandRunner> createCall(Object... command) {

@@ -1,19 +1,19 @@
 package com.nightjar.skyway.bench.features;
 
-import java.util.stream.Stream;
-import java.time.Instant;
-import com.nightjar.skyway.model.Window;
-import com.nightjar.skyway.model.Constraint;
-import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.api.AreaRequest;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.client.FlightCoordinates;
+import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanSize;
+import com.nightjar.skyway.model.Window;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The cases for the calls of docs/flights.md. */
 public record DailyCallBenchmark(FeatureFixture fixture, CallTimer<ServiceInterface> timer) {
@@ -65,33 +65,53 @@ public record DailyCallBenchmark(FeatureFixture fixture, CallTimer<ServiceInterf
 
   private void measureChanges(int cellCount) throws IOException, InterruptedException {
     CellSet cells = fixture.getCells(cellCount);
-    timer.measureCall("amend", "triples: " + cellCount, PlanStatus.ADMITTED, () -> {
-      PlanId id = fixture.savePlan(fixture.createFlight(cells, fixture.takeWindow(1))).id();
-      Window _ = fixture.takeWindow(1);
-      return service -> service.shiftFlight(id, Instant.now(), fixture.getDuration(1).toSeconds());
-    });
-    timer.measureCall("close area", "cells: " + cellCount, PlanStatus.ADMITTED, () -> {
-      Plan closure = fixture.createOrder(new Constraint.Freeze(fixture.takeWindow(1), cells));
-      return service -> service.closeArea(closure);
-    });
+    timer.measureCall(
+        "amend",
+        "triples: " + cellCount,
+        PlanStatus.ADMITTED,
+        () -> {
+          PlanId id = fixture.savePlan(fixture.createFlight(cells, fixture.takeWindow(1))).id();
+          Window _ = fixture.takeWindow(1);
+          return service ->
+              service.shiftFlight(id, Instant.now(), fixture.getDuration(1).toSeconds());
+        });
+    timer.measureCall(
+        "close area",
+        "cells: " + cellCount,
+        PlanStatus.ADMITTED,
+        () -> {
+          Plan closure = fixture.createOrder(new Constraint.Freeze(fixture.takeWindow(1), cells));
+          return service -> service.closeArea(closure);
+        });
   }
 
   /** All orders ask for the same triple. */
   private void measureHub(int orderCount) throws IOException, InterruptedException {
-    timer.measureCall("schedule a hub", "orders: " + orderCount, (long) orderCount, () -> {
-      Window window = fixture.takeWindow(1);
-      Window _ = fixture.takeWindow(HUB_SLOT_COUNT);
-      List<Plan> orders = Stream.generate(() -> fixture.createFlight(fixture.getCells(1), window)).limit(orderCount).toList();
-      return service -> service.submitFlights(orders, fixture.getDuration(HUB_SLOT_COUNT));
-    });
+    timer.measureCall(
+        "schedule a hub",
+        "orders: " + orderCount,
+        (long) orderCount,
+        () -> {
+          Window window = fixture.takeWindow(1);
+          Window _ = fixture.takeWindow(HUB_SLOT_COUNT);
+          List<Plan> orders =
+              Stream.generate(() -> fixture.createFlight(fixture.getCells(1), window))
+                  .limit(orderCount)
+                  .toList();
+          return service -> service.submitFlights(orders, fixture.getDuration(HUB_SLOT_COUNT));
+        });
   }
 
   private void measureZoneSync(int zoneCount) throws IOException, InterruptedException {
     String file = fixture.formatZoneFile(zoneCount);
-    timer.measureCall("sync zones", "new zones: " + zoneCount, zoneCount, () -> {
-      String source = fixture.takeSource();
-      return service -> service.syncZones(fixture.getOperator(), source, file);
-    });
+    timer.measureCall(
+        "sync zones",
+        "new zones: " + zoneCount,
+        zoneCount,
+        () -> {
+          String source = fixture.takeSource();
+          return service -> service.syncZones(fixture.getOperator(), source, file);
+        });
   }
 
   private void measureReads(int size) throws IOException, InterruptedException {

@@ -1,7 +1,5 @@
 package com.nightjar.skyway.bench.features;
 
-import java.util.stream.Collectors;
-import java.util.Locale;
 import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.SubmitAnswer;
@@ -22,9 +20,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -147,13 +147,20 @@ public final class FeatureFixture {
   /** Returns a GeoJSON file of permanent zones of about 20 cells each, east of all other plans. */
   String formatZoneFile(int zoneCount) {
     return IntStream.range(0, zoneCount)
-        .mapToObj(index -> String.format(Locale.ROOT,
-            """
-            {"type": "Feature", "properties": {"name": "zone-%d"}, "geometry": {"type": "Polygon",
-             "coordinates": [[[%.2f, %.2f], [%2$.2f, %.2f], [%.2f, %3$.2f], [%2$.2f, %3$.2f]]]}}
-            """,
-            index, -113 + index % 32 / 20.0, 38 + (int) (index / 32.0) / 20.0, 38.02 + (int) (index / 32.0) / 20.0, -112.98 + index % 32 / 20.0))
-        .collect(Collectors.joining(",", "{\"type\": \"FeatureCollection\", \"features\": [", "]}"));
+        .mapToObj(index ->
+            String.format(
+                Locale.ROOT,
+                """
+                {"type": "Feature", "properties": {"name": "zone-%d"}, "geometry": {"type": "Polygon",
+                 "coordinates": [[[%.2f, %.2f], [%2$.2f, %.2f], [%.2f, %3$.2f], [%2$.2f, %3$.2f]]]}}
+                """,
+                index,
+                -113 + index % 32 / 20.0,
+                38 + (int) (index / 32.0) / 20.0,
+                38.02 + (int) (index / 32.0) / 20.0,
+                -112.98 + index % 32 / 20.0))
+        .collect(
+            Collectors.joining(",", "{\"type\": \"FeatureCollection\", \"features\": [", "]}"));
   }
 
   /** Returns the name of a source of zones that has no closure yet. */

@@ -1,9 +1,5 @@
 package com.nightjar.skyway.bench.features;
 
-import com.nightjar.skyway.api.ZoneSyncAnswer;
-import com.nightjar.skyway.api.FlightBatchAnswer;
-import com.nightjar.skyway.model.AmendRequest;
-import java.time.Instant;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.nightjar.skyway.api.AlternativesAnswer;
 import com.nightjar.skyway.api.AnswerJson;
@@ -12,6 +8,7 @@ import com.nightjar.skyway.api.CheckAnswer;
 import com.nightjar.skyway.api.ClearanceAnswer;
 import com.nightjar.skyway.api.FeedEvent;
 import com.nightjar.skyway.api.FlightAnswer;
+import com.nightjar.skyway.api.FlightBatchAnswer;
 import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.ListingAnswer;
 import com.nightjar.skyway.api.OccupancyAnswer;
@@ -22,9 +19,11 @@ import com.nightjar.skyway.api.ReviewAnswer;
 import com.nightjar.skyway.api.Rfc3339;
 import com.nightjar.skyway.api.StateAnswer;
 import com.nightjar.skyway.api.SubmitAnswer;
+import com.nightjar.skyway.api.ZoneSyncAnswer;
 import com.nightjar.skyway.client.ClientConfig;
 import com.nightjar.skyway.client.FlightCoordinates;
 import com.nightjar.skyway.client.Session;
+import com.nightjar.skyway.model.AmendRequest;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Window;
@@ -38,6 +37,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -147,27 +147,41 @@ public final class HttpInterface implements ServiceInterface {
   }
 
   @Override
-  public long submitFlights(List<Plan> flights, Duration maxDelay) throws IOException, InterruptedException {
-    byte[] body = AnswerJson.formatAnswer(Map.of("flights", flights.stream().map(flight -> Map.of("plan", flight)).toList()));
-    return callNode("/v1/flights/batch?max_delay_seconds=" + maxDelay.toSeconds(), body, FlightBatchAnswer.class).results().stream()
-        .filter(result -> result.flight() instanceof FlightAnswer flight && observeVerdict(flight.verdict()) == PlanStatus.ADMITTED)
+  public long submitFlights(List<Plan> flights, Duration maxDelay)
+      throws IOException, InterruptedException {
+    byte[] body =
+        AnswerJson.formatAnswer(
+            Map.of("flights", flights.stream().map(flight -> Map.of("plan", flight)).toList()));
+    return callNode(
+            "/v1/flights/batch?max_delay_seconds=" + maxDelay.toSeconds(),
+            body,
+            FlightBatchAnswer.class)
+        .results()
+        .stream()
+        .filter(result ->
+            result.flight() instanceof FlightAnswer flight
+                && observeVerdict(flight.verdict()) == PlanStatus.ADMITTED)
         .count();
   }
 
   @Override
-  public PlanStatus shiftFlight(PlanId id, Instant asOf, long shiftSeconds) throws IOException, InterruptedException {
+  public PlanStatus shiftFlight(PlanId id, Instant asOf, long shiftSeconds)
+      throws IOException, InterruptedException {
     byte[] body = PlanWriter.DEFAULT.formatAmendRequest(AmendRequest.ofShift(asOf, shiftSeconds));
     return observeVerdict(callNode("/v1/plans/" + id + "/amend", body, SubmitAnswer.class));
   }
 
   @Override
   public PlanStatus closeArea(Plan closure) throws IOException, InterruptedException {
-    return callNode("/v1/closures", PlanWriter.DEFAULT.formatPlan(closure), PlanAnswer.class).status();
+    return callNode("/v1/closures", PlanWriter.DEFAULT.formatPlan(closure), PlanAnswer.class)
+        .status();
   }
 
   @Override
-  public Integer syncZones(String operator, String source, String file) throws IOException, InterruptedException {
-    byte[] body = AnswerJson.formatAnswer(Map.of("operator", operator, "source", source, "zones", file));
+  public Integer syncZones(String operator, String source, String file)
+      throws IOException, InterruptedException {
+    byte[] body =
+        AnswerJson.formatAnswer(Map.of("operator", operator, "source", source, "zones", file));
     return callNode("/v1/zones/sync", body, ZoneSyncAnswer.class).changes().size();
   }
 

@@ -1,6 +1,5 @@
 package com.nightjar.skyway.bench.features;
 
-import java.time.Instant;
 import com.nightjar.skyway.api.AreaRequest;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.client.FlightCoordinates;
@@ -10,6 +9,7 @@ import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Window;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -44,14 +44,17 @@ public interface ServiceInterface extends AutoCloseable {
   PlanStatus submitRoute(FlightCoordinates route) throws IOException, InterruptedException;
 
   /** Returns the number of admitted flights. */
-  long submitFlights(List<Plan> flights, Duration maxDelay) throws IOException, InterruptedException;
+  long submitFlights(List<Plan> flights, Duration maxDelay)
+      throws IOException, InterruptedException;
 
-  PlanStatus shiftFlight(PlanId id, Instant asOf, long shiftSeconds) throws IOException, InterruptedException;
+  PlanStatus shiftFlight(PlanId id, Instant asOf, long shiftSeconds)
+      throws IOException, InterruptedException;
 
   PlanStatus closeArea(Plan closure) throws IOException, InterruptedException;
 
   /** Returns the number of changes, or null if the interface sends no files. */
-  @Nullable Integer syncZones(String operator, String source, String file) throws IOException, InterruptedException;
+  @Nullable Integer syncZones(String operator, String source, String file)
+      throws IOException, InterruptedException;
 
   /** Returns the shortest delay at which {@code flight} fits. */
   long findDelaySeconds(Plan flight, Duration maxDelay) throws IOException, InterruptedException;

@@ -15,8 +15,25 @@ import org.jspecify.annotations.Nullable;
  * @param file in any format of zones that the importer reads
  */
 @SuppressWarnings("ArrayRecordComponent") // Nobody modifies or compares the file.
-public record ZoneSyncRequest(String operator, String source, byte[] file, boolean isDryRun, @Nullable Integer maxCancellationCount, @Nullable Double groundElevationMeters, @Nullable Double groundVariationMeters, Set<String> ignoredAttributes) {
-  private static final List<String> FIELDS = List.of("operator", "source", "zones", "dry_run", "max_cancellations", "ground_elevation_m", "ground_variation_m", "ignore_attributes");
+public record ZoneSyncRequest(
+    String operator,
+    String source,
+    byte[] file,
+    boolean isDryRun,
+    @Nullable Integer maxCancellationCount,
+    @Nullable Double groundElevationMeters,
+    @Nullable Double groundVariationMeters,
+    Set<String> ignoredAttributes) {
+  private static final List<String> FIELDS =
+      List.of(
+          "operator",
+          "source",
+          "zones",
+          "dry_run",
+          "max_cancellations",
+          "ground_elevation_m",
+          "ground_variation_m",
+          "ignore_attributes");
 
   public static ZoneSyncRequest readRequest(JsonInput input) throws IOException {
     String operator = "";
@@ -37,16 +54,27 @@ public record ZoneSyncRequest(String operator, String source, byte[] file, boole
         case "max_cancellations" -> maxCancellationCount = input.readInt(0, Integer.MAX_VALUE);
         case "ground_elevation_m" -> groundElevationMeters = input.readDouble();
         case "ground_variation_m" -> groundVariationMeters = input.readDouble();
-        case "ignore_attributes" -> ignoredAttributes = Set.copyOf(input.readList(JsonInput::readString));
+        case "ignore_attributes" ->
+            ignoredAttributes = Set.copyOf(input.readList(JsonInput::readString));
         default -> throw fields.createUnhandled();
       }
     }
     fields.requireFields(List.of("operator", "source", "zones"));
-    return new ZoneSyncRequest(operator, source, file, isDryRun, maxCancellationCount, groundElevationMeters, groundVariationMeters, ignoredAttributes);
+    return new ZoneSyncRequest(
+        operator,
+        source,
+        file,
+        isDryRun,
+        maxCancellationCount,
+        groundElevationMeters,
+        groundVariationMeters,
+        ignoredAttributes);
   }
 
   /** A string is the text of a file, such as XML. */
   private static byte[] encodeFile(JsonNode zones) {
-    return zones.isTextual() ? zones.textValue().getBytes(StandardCharsets.UTF_8) : AnswerJson.formatAnswer(zones);
+    return zones.isTextual()
+        ? zones.textValue().getBytes(StandardCharsets.UTF_8)
+        : AnswerJson.formatAnswer(zones);
   }
 }

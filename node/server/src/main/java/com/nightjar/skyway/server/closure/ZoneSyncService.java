@@ -41,7 +41,9 @@ import org.jspecify.annotations.Nullable;
  * CPU time and memory of imports. A run continues after its client has left.
  */
 public final class ZoneSyncService {
-  private static final Pattern OPTION_NAME = Pattern.compile("--(max-cancellations|ground-elevation-m|ground-variation-m|ignore-attributes)\\b");
+  private static final Pattern OPTION_NAME =
+      Pattern.compile(
+          "--(max-cancellations|ground-elevation-m|ground-variation-m|ignore-attributes)\\b");
 
   private final Supplier<Airspace> airspace;
   private final ReplicaCalls replica;
@@ -50,7 +52,12 @@ public final class ZoneSyncService {
   private final Executor workers;
   private final Semaphore runPermit = new Semaphore(1);
 
-  public ZoneSyncService(Supplier<Airspace> airspace, ReplicaCalls replica, PlanService plans, ListingService listings, Executor workers) {
+  public ZoneSyncService(
+      Supplier<Airspace> airspace,
+      ReplicaCalls replica,
+      PlanService plans,
+      ListingService listings,
+      Executor workers) {
     this.airspace = airspace;
     this.replica = replica;
     this.plans = plans;
@@ -58,10 +65,13 @@ public final class ZoneSyncService {
     this.workers = workers;
   }
 
-  public CompletableFuture<ZoneSyncAnswer> syncZones(RequestContext context, ZoneSyncRequest request) {
+  public CompletableFuture<ZoneSyncAnswer> syncZones(
+      RequestContext context, ZoneSyncRequest request) {
     context.caller().authorizeConstraints(request.operator());
     if (!runPermit.tryAcquire()) {
-      throw new RequestException(ErrorCode.OVERLOADED, "the node is running another sync of zones, and runs one at a time");
+      throw new RequestException(
+          ErrorCode.OVERLOADED,
+          "the node is running another sync of zones, and runs one at a time");
     }
     Run run = new Run(context);
     return CompletableFuture.supplyAsync(() -> run.syncZones(request), Thread::startVirtualThread)
@@ -71,7 +81,8 @@ public final class ZoneSyncService {
             return answer;
           }
           RequestException error = Failures.getWriteFailure(failure, run.hasSubmitted);
-          throw new RequestException(error.getCode(), renameOptions(String.valueOf(error.getMessage())));
+          throw new RequestException(
+              error.getCode(), renameOptions(String.valueOf(error.getMessage())));
         });
   }
 
@@ -90,22 +101,28 @@ public final class ZoneSyncService {
     }
 
     ZoneSyncAnswer syncZones(ZoneSyncRequest request) {
-      ImportOptions options = ImportOptions.createForZones(request.groundElevationMeters(), request.groundVariationMeters(), request.ignoredAttributes());
+      ImportOptions options =
+          ImportOptions.createForZones(
+              request.groundElevationMeters(),
+              request.groundVariationMeters(),
+              request.ignoredAttributes());
       Importer importer = new Importer(getAirspace(), options, readServiceTime());
       List<Plan> zones;
       try {
         zones = importer.importZones(new ByteArrayInputStream(request.file()), request.operator());
       } catch (IOException error) {
-        throw RequestException.createInvalid("zones is unreadable: %.200s", String.valueOf(error.getMessage()));
+        throw RequestException.createInvalid(
+            "zones is unreadable: %.200s", String.valueOf(error.getMessage()));
       }
       ZoneSync sync = new ZoneSync(this, request.operator(), request.source(), zones);
       String defect = sync.findDefect(importer.countZoneErrors(), request.maxCancellationCount());
       List<ZoneSyncAnswer.Entry> changes = new ArrayList<>();
       List<String> sessions = new ArrayList<>();
-      BiConsumer<ZoneSync.Change, SubmitAnswer> onSaved = (change, answer) -> {
-        changes.add(ZoneSyncAnswer.Entry.of(change, answer));
-        sessions.add(answer.session());
-      };
+      BiConsumer<ZoneSync.Change, SubmitAnswer> onSaved =
+          (change, answer) -> {
+            changes.add(ZoneSyncAnswer.Entry.of(change, answer));
+            sessions.add(answer.session());
+          };
       if (request.isDryRun()) {
         sync.listChanges().forEach(change -> changes.add(ZoneSyncAnswer.Entry.of(change, null)));
       } else if (defect == null) {
@@ -132,12 +149,16 @@ public final class ZoneSyncService {
     }
 
     @Override
-    public ListingAnswer listUnreplacedPlans(String operator, @Nullable String after) {
-      ListingAnswer page = awaitResult(listings.listPlans(
-          createContext(Consistency.LATEST),
-          PageRequest.parsePage(after, PageRequest.DEFAULT_LIMIT).omitArchived(true),
-          new ListRequest(operator, null, true, null, null, null),
-          /* includesPlan= */ true));
+    public ListingAnswer listUnreplacedPlans(
+        String operator, String referencePrefix, @Nullable String after) {
+      ListingAnswer page =
+          awaitResult(
+              listings.listPlans(
+                  createContext(Consistency.LATEST),
+                  PageRequest.parsePage(after, PageRequest.DEFAULT_LIMIT).omitArchived(true),
+                  new ListRequest(operator, null, true, null, null, null)
+                      .withReferencePrefix(referencePrefix),
+                  /* includesPlan= */ true));
       advanceSession(page.appliedSet().through());
       return page;
     }
@@ -145,13 +166,20 @@ public final class ZoneSyncService {
     @Override
     public @Nullable SubmitAnswer submitUnlessReplaced(Plan plan) {
       hasSubmitted = true;
-      SubmitAnswer answer = awaitResult(plans.submitPlan(createContext(Consistency.DEFAULT), plan, PlanService.DEFAULT_WAIT_MILLIS, Function.identity()));
+      SubmitAnswer answer =
+          awaitResult(
+              plans.submitPlan(
+                  createContext(Consistency.DEFAULT),
+                  plan,
+                  PlanService.DEFAULT_WAIT_MILLIS,
+                  Function.identity()));
       advanceSession(answer.session());
       return answer.replacedBy() == null || plan.constraints().isEmpty() ? answer : null;
     }
 
     private RequestContext createContext(Consistency consistency) {
-      return new RequestContext(context.caller(), session.get(), workers, consistency, context.account());
+      return new RequestContext(
+          context.caller(), session.get(), workers, consistency, context.account());
     }
 
     private void advanceSession(String position) {

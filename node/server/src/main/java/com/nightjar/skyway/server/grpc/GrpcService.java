@@ -305,8 +305,16 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
   }
 
   @Override
-  public void syncZones(SkywayProto.ZoneSyncRequest request, StreamObserver<SkywayProto.ZoneSyncResponse> observer) {
-    answerUnary(request, observer, context -> services.zones().syncZones(context, ZoneSyncCodec.decodeRequest(request)).thenApply(ZoneSyncCodec::encodeAnswer));
+  public void syncZones(
+      SkywayProto.ZoneSyncRequest request, StreamObserver<SkywayProto.ZoneSyncResponse> observer) {
+    answerUnary(
+        request,
+        observer,
+        context ->
+            services
+                .zones()
+                .syncZones(context, ZoneSyncCodec.decodeRequest(request))
+                .thenApply(ZoneSyncCodec::encodeAnswer));
   }
 
   @Override

@@ -246,12 +246,15 @@ final class RequestDecoder {
   static ListRequest decodeCriteria(SkywayProto.ListPlansRequest request) {
     Window filed = request.hasFiled() ? decodeWindow("filed", request.getFiled()) : null;
     return new ListRequest(
-        request.hasOperator() ? request.getOperator() : null,
-        decodeStatus(request.getStatus()),
-        request.getActiveOnly(),
-        request.hasFlightWindow() ? decodeWindow("flight_window", request.getFlightWindow()) : null,
-        filed == null ? null : filed.startNanos(),
-        filed == null ? null : filed.endNanos());
+            request.hasOperator() ? request.getOperator() : null,
+            decodeStatus(request.getStatus()),
+            request.getActiveOnly(),
+            request.hasFlightWindow()
+                ? decodeWindow("flight_window", request.getFlightWindow())
+                : null,
+            filed == null ? null : filed.startNanos(),
+            filed == null ? null : filed.endNanos())
+        .withReferencePrefix(request.getReferencePrefix());
   }
 
   FlightRequest decodeFlight(SkywayProto.FlightRequest request) {

@@ -3,18 +3,18 @@ package com.nightjar.skyway.server.grpc;
 import com.nightjar.skyway.api.ZoneSyncAnswer;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.server.closure.ZoneSyncRequest;
+import com.nightjar.skyway.server.grpc.v1.SkywayProto;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
-import com.nightjar.skyway.server.grpc.v1.SkywayProto;
-
 
 /** Converts the messages of {@code SyncZones}. */
 final class ZoneSyncCodec {
   private ZoneSyncCodec() {}
 
   static ZoneSyncRequest decodeRequest(SkywayProto.ZoneSyncRequest request) {
-    PlanValidator.requireRange("max_cancellations", request.getMaxCancellations(), 0, Integer.MAX_VALUE);
+    PlanValidator.requireRange(
+        "max_cancellations", request.getMaxCancellations(), 0, Integer.MAX_VALUE);
     return new ZoneSyncRequest(
         request.getOperator(),
         request.getSource(),
@@ -27,13 +27,15 @@ final class ZoneSyncCodec {
   }
 
   static SkywayProto.ZoneSyncResponse encodeAnswer(ZoneSyncAnswer answer) {
-    SkywayProto.ZoneSyncResponse.Builder builder = SkywayProto.ZoneSyncResponse.newBuilder()
-        .setZoneCount(answer.zoneCount())
-        .addAllWarnings(answer.warnings())
-        .setDefect(Objects.toString(answer.defect(), ""))
-        .setSession(Objects.toString(answer.session(), ""));
+    SkywayProto.ZoneSyncResponse.Builder builder =
+        SkywayProto.ZoneSyncResponse.newBuilder()
+            .setZoneCount(answer.zoneCount())
+            .addAllWarnings(answer.warnings())
+            .setDefect(Objects.toString(answer.defect(), ""))
+            .setSession(Objects.toString(answer.session(), ""));
     for (ZoneSyncAnswer.Entry entry : answer.changes()) {
-      builder.addChangesBuilder()
+      builder
+          .addChangesBuilder()
           .setAction(entry.action().name().toLowerCase(Locale.ROOT))
           .setReference(entry.reference())
           .setId(Objects.toString(entry.id(), ""));

@@ -1,6 +1,5 @@
 package com.nightjar.skyway.server.http;
 
-import com.nightjar.skyway.server.closure.ZoneSyncRequest;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.nightjar.skyway.analysis.explanation.ExplanationJson;
 import com.nightjar.skyway.api.AnswerJson;
@@ -27,6 +26,7 @@ import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.replica.NodeStatus;
+import com.nightjar.skyway.server.closure.ZoneSyncRequest;
 import com.nightjar.skyway.server.configuration.ApiConfig;
 import com.nightjar.skyway.server.configuration.GridAnswer;
 import com.nightjar.skyway.server.filing.PlanService;
@@ -123,7 +123,11 @@ final class Endpoints {
                   .closeArea(context, parsePlan(request), request.getTimeParameter("as_of")));
       case GET_CLOSURE ->
           returnAnswer(services.closures().getClosure(context, request.getPlanId()));
-      case SYNC_ZONES -> returnAnswer(services.zones().syncZones(context, request.body().parseJson(ZoneSyncRequest::readRequest)));
+      case SYNC_ZONES ->
+          returnAnswer(
+              services
+                  .zones()
+                  .syncZones(context, request.body().parseJson(ZoneSyncRequest::readRequest)));
       case CHECK_REVISION ->
           returnAnswer(
               services
@@ -359,7 +363,8 @@ final class Endpoints {
         startNanos == null || endNanos == null ? null : new Window(startNanos, endNanos),
         request.getTimeParameter("filed_from"),
         request.getTimeParameter("filed_to"),
-        request.getChoiceParameter("changes", List.of("true")) != null);
+        request.getChoiceParameter("changes", List.of("true")) != null,
+        Objects.requireNonNullElse(request.getParameter("reference_prefix"), ""));
   }
 
   /** A reconnecting EventSource repeats its first URL, so a feed's header is the later position. */

@@ -25,6 +25,7 @@ enum Route {
       "include",
       "operator",
       "reference",
+      "reference_prefix",
       "near",
       "active",
       "start",

@@ -1,5 +1,7 @@
 package com.nightjar.skyway.server.read;
 
+import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Window;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param filedFromNanos the earliest filing time
  * @param filedToNanos the filing time at which the listing ends, exclusive
  * @param includesChanges whether the changes of the configuration are listed too
+ * @param referencePrefix the start of the references, or empty
  */
 public record ListRequest(
     @Nullable String operator,
@@ -19,7 +22,8 @@ public record ListRequest(
     @Nullable Window flightWindow,
     @Nullable Long filedFromNanos,
     @Nullable Long filedToNanos,
-    boolean includesChanges) {
+    boolean includesChanges,
+    String referencePrefix) {
   /** Creates a request for plans only. */
   public ListRequest(
       @Nullable String operator,
@@ -28,6 +32,23 @@ public record ListRequest(
       @Nullable Window flightWindow,
       @Nullable Long filedFromNanos,
       @Nullable Long filedToNanos) {
-    this(operator, status, requiresActive, flightWindow, filedFromNanos, filedToNanos, false);
+    this(operator, status, requiresActive, flightWindow, filedFromNanos, filedToNanos, false, "");
+  }
+
+  public ListRequest withReferencePrefix(String prefix) {
+    return new ListRequest(
+        operator,
+        status,
+        requiresActive,
+        flightWindow,
+        filedFromNanos,
+        filedToNanos,
+        includesChanges,
+        prefix);
+  }
+
+  boolean matchesReference(DecidedPlan plan) {
+    return referencePrefix.isEmpty()
+        || PlanCodec.decodeHeader(plan.plan().content()).reference().startsWith(referencePrefix);
   }
 }

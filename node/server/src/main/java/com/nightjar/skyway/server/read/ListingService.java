@@ -105,7 +105,9 @@ public final class ListingService {
             new PlanFilter.ByFields(operator, request.status(), window, findFilingWindow(request)),
             page.after(),
             Long.MAX_VALUE,
-            request.requiresActive() || !(caller.mayReadAll() || caller.mayManageFlights())
+            request.requiresActive()
+                    || !request.referencePrefix().isEmpty()
+                    || !(caller.mayReadAll() || caller.mayManageFlights())
                 ? ReplicaCalls.STEP_PLAN_COUNT
                 : Math.min(page.limit(), ReplicaCalls.STEP_PLAN_COUNT),
             page.omitsArchived());
@@ -117,7 +119,8 @@ public final class ListingService {
             includesPlan,
             includesPlan ? MAX_HISTORY_BYTES : MAX_RETAINED_BYTES,
             record ->
-                caller.mayRead(record.decided())
+                request.matchesReference(record.decided())
+                    && caller.mayRead(record.decided())
                     && (request.includesChanges() || !record.decided().getId().isChange())
                     && (record.isActive() || !request.requiresActive())),
         requiresCurrent);

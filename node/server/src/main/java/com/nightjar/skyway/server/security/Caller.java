@@ -158,7 +158,8 @@ public record Caller(
 
   private void requireSubject(String owner) {
     if (operator != null && !operator.equals(owner)) {
-      throw createForbidden("operator is \"%.128s\", expected the token's subject \"%s\"".formatted(owner, operator));
+      throw createForbidden(
+          "operator is \"%.128s\", expected the token's subject \"%s\"".formatted(owner, operator));
     }
   }
 

@@ -1,6 +1,5 @@
 package com.nightjar.skyway.server.service;
 
-import com.nightjar.skyway.server.closure.ZoneSyncService;
 import com.nightjar.skyway.api.CellExpander;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.replica.ReplicaService;
@@ -12,6 +11,7 @@ import com.nightjar.skyway.server.admin.UsageService;
 import com.nightjar.skyway.server.admission.AdmissionGate;
 import com.nightjar.skyway.server.admission.RequestCost;
 import com.nightjar.skyway.server.closure.ClosureService;
+import com.nightjar.skyway.server.closure.ZoneSyncService;
 import com.nightjar.skyway.server.configuration.ApiConfig;
 import com.nightjar.skyway.server.configuration.ConfigurationService;
 import com.nightjar.skyway.server.configuration.SalvageGuard;

@@ -10,6 +10,15 @@ final class ArrivalStatistics {
   /** A longer run of lost packets is an outage, against which repair packets do not help. */
   private static final int MAX_RUN_LENGTH = 64;
 
+  private static final long MAX_QUEUE_MICROS = 12_000;
+
+  /** The longest time that a bottleneck is assumed to take for one packet. */
+  private static final long MAX_PACKET_MICROS = 5_000;
+
+  /** Exceeds the drift between two clocks. */
+  private static final double QUEUE_DECAY_RATE = 0.01;
+
+  private static final long CARRIER_CHANGE_MICROS = 500_000;
   private static final int MIN_SAMPLE_SIZE = 128;
   private static final int MAX_RUNS_PER_MILLE = 255;
 
@@ -22,6 +31,8 @@ final class ArrivalStatistics {
 
   private long lossExpiryMicros = Long.MIN_VALUE;
 
+  private long reorderEndMicros = Long.MIN_VALUE;
+  private double queueMicros;
   private int sampleSize;
   private double runCount;
   private double lostCount;
@@ -39,14 +50,16 @@ final class ArrivalStatistics {
       return false;
     }
 
+    updateQueueDelay((int) nowMicros - highestArrivalMicros, header.sentMicros - highestSentMicros);
     highestPacketNumber = header.packetNumber;
     highestSentMicros = header.sentMicros;
     highestArrivalMicros = (int) nowMicros;
-    if (skippedCount > 0 && group.isSocketOverflowing.getAsBoolean()) {
+    if (skippedCount > 0 && (nowMicros < reorderEndMicros || group.isSocketOverflowing.getAsBoolean())) {
       // Repair packets would fill the socket sooner, and a lower rate would prolong the backlog.
 
       packetCount += skippedCount;
-    } else if (skippedCount > 0 && skippedCount <= MAX_RUN_LENGTH) {
+    } else if (skippedCount > 0 && skippedCount <= MAX_RUN_LENGTH && !hasQueue()) {
+      // Repair packets help against random loss, and would only add to a full queue.
       lossExpiryMicros = nowMicros + LOSS_MEMORY_MICROS;
       runCount++;
       lostCount += skippedCount;
@@ -64,6 +77,15 @@ final class ArrivalStatistics {
     return true;
   }
 
+  /** Returns whether the delay has grown packet by packet, unlike that of a new route or a pause. */
+  boolean hasQueue() {
+    return queueMicros > MAX_QUEUE_MICROS;
+  }
+
+  void ignoreGaps(long nowMicros) {
+    reorderEndMicros = nowMicros + CARRIER_CHANGE_MICROS;
+  }
+
   void writeFeedback(PacketHeader header) {
     header.echoedPacketNumber = highestPacketNumber;
     header.echoedSentMicros = highestSentMicros;
@@ -74,7 +96,18 @@ final class ArrivalStatistics {
         runCount == 0
             ? 0
             : (int) Math.min(MAX_RUNS_PER_MILLE, Math.ceil(1_000 * runCount / sampleSize));
+    header.hasQueue = hasQueue();
     header.lossRunLength = getRunLength();
+  }
+
+  private void updateQueueDelay(int arrivalGapMicros, int sendGapMicros) {
+    long riseMicros = (long) arrivalGapMicros - sendGapMicros;
+    queueMicros =
+        Math.max(
+            0,
+            queueMicros
+                + (riseMicros > MAX_PACKET_MICROS ? 0 : riseMicros)
+                - Math.max(0, arrivalGapMicros) * QUEUE_DECAY_RATE);
   }
 
   private int getRunLength() {

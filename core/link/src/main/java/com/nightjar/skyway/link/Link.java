@@ -26,6 +26,9 @@ public final class Link {
   /** The data in flight is limited to the sending rate times two round trips and this time. */
   private static final long WINDOW_MARGIN_MICROS = 200_000;
 
+  /** Repair packets close most gaps within this time. */
+  private static final long MAX_REPAIR_MICROS = 20_000;
+
   private static final int MIN_WINDOW_COUNT = 64;
   private static final ByteBuffer EMPTY_BITMAP = ByteBuffer.allocate(0);
 
@@ -66,7 +69,10 @@ public final class Link {
   private long pingDueMicros;
   private long acknowledgementDueMicros = Long.MAX_VALUE;
   private long nextGapReportMicros = Long.MIN_VALUE;
+  private long arrivalMicros;
+  private long gaplessMicros;
   private boolean hasUnreportedArrival;
+  private boolean isPeerCongested;
 
   public Link(LinkGroup group, PacketSender sender, long nowMicros) {
     this.group = group;
@@ -102,6 +108,7 @@ public final class Link {
       return false;
     }
     inbound.readFrom(packet);
+    gaplessMicros = receiveBuffer.hasGap() ? gaplessMicros : nowMicros;
     long acknowledgedEnd =
         PacketHeader.expandNumber(inbound.expectedSequence, sendBuffer.getAcknowledgedEnd());
     boolean hasSymbol = inbound.type == PacketHeader.SOURCE || inbound.type == PacketHeader.REPAIR;
@@ -118,6 +125,8 @@ public final class Link {
           Math.min(acknowledgementDueMicros, nowMicros + ACKNOWLEDGEMENT_DELAY_MICROS);
     }
     if (arrivals.recordPacket(nowMicros, inbound, CARRIER_BYTES + packetBytes)) {
+      arrivalMicros = nowMicros;
+      isPeerCongested = inbound.isCongested;
       applyFeedback(nowMicros, acknowledgedEnd);
       if (echoedPacketNumber != 0 && !(hasSymbol && inbound.hasGap)) {
         sendBuffer.detectLosses(
@@ -152,6 +161,7 @@ public final class Link {
         sendSource(nowMicros, PacketKind.RETRANSMISSION, sequence);
       }
       sendNewSymbols(nowMicros);
+      congestion.recordUnsentBytes(nowMicros, sendBuffer.getUnsentBytes());
     }
     boolean isPingDue = sendBuffer.getInFlightCount() > 0 && nowMicros >= pingDueMicros;
     if (isPingDue
@@ -174,6 +184,38 @@ public final class Link {
   /** Returns the smoothed round-trip time, or 0 before the first acknowledgement. */
   public long getRoundTripMicros() {
     return congestion.getRoundTripMicros();
+  }
+
+  public LinkState getState(long nowMicros) {
+    boolean hasOldGap = receiveBuffer.hasGap() && nowMicros - gaplessMicros > MAX_REPAIR_MICROS;
+    boolean isInboundDelayed =
+        isPeerCongested
+            || ((hasOldGap || arrivals.hasQueue()) && nowMicros - arrivalMicros < PING_INTERVAL_MICROS);
+    double capacity = congestion.getCapacity(nowMicros);
+    long backlogMicros =
+        congestion.isCongested()
+            ? congestion.getQueueMicros()
+                + (long) (sendBuffer.countWaitingBytes(CARRIER_BYTES + PacketHeader.BYTES) / capacity)
+            : 0;
+    return new LinkState(congestion.isCongested(), capacity, backlogMicros, isInboundDelayed);
+  }
+
+  /** Returns whether a packet from before {@link #setMaxPacketBytes} is larger and undelivered. */
+  public boolean hasOversizedPacket() {
+    return sendBuffer.hasOversizedSymbol();
+  }
+
+  /**
+   * Records that the next packet has taken a second carrier, which the first may overtake. For some
+   * time, a gap is then no loss.
+   */
+  public void recordSecondCarrier(long nowMicros) {
+    arrivals.ignoreGaps(nowMicros);
+  }
+
+  /** Forgets the capacity, because the packets were lost for their size or their carrier. */
+  void restartCongestionControl() {
+    congestion.clearCongestion();
   }
 
   private void applyFeedback(long nowMicros, long acknowledgedEnd) {
@@ -266,6 +308,7 @@ public final class Link {
     outbound.packetNumber++;
     outbound.sentMicros = (int) nowMicros;
     outbound.expectedSequence = (int) receiveBuffer.getExpectedSequence();
+    outbound.isCongested = congestion.isCongested();
     outbound.hasGap = receiveBuffer.hasGap();
     arrivals.writeFeedback(outbound);
     outbound.writeTo(group.packet.clear());

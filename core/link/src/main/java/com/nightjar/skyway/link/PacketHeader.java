@@ -21,12 +21,17 @@ final class PacketHeader {
   /** An acknowledgement that also requests one. */
   static final int PING = 3;
 
+  private static final int GAP_FLAG = 1;
+  private static final int CONGESTION_FLAG = 2;
+  private static final int QUEUE_FLAG = 4;
+
   int type;
   int packetNumber;
   int sentMicros;
   int sequence;
   int windowSize;
   int repairIndex;
+  boolean isCongested;
 
   // The other fields describe the opposite direction. The echo is of its highest packet number.
   int echoedPacketNumber;
@@ -40,6 +45,9 @@ final class PacketHeader {
 
   /** Whether a symbol after {@link #expectedSequence} has arrived. */
   boolean hasGap;
+
+  /** See {@link ArrivalStatistics#hasQueue}. */
+  boolean hasQueue;
 
   /** The recent runs of lost packets for each 1,000 packets, rounded up. */
   int lossRunsPerMille;
@@ -58,7 +66,7 @@ final class PacketHeader {
     output.putInt(sequence).put((byte) windowSize).put((byte) repairIndex);
     output.putInt(echoedPacketNumber).putInt(echoedSentMicros).putInt(echoedArrivalMicros);
     output.putInt(receivedPacketCount).putInt(receivedBytes);
-    output.putInt(expectedSequence).put((byte) (hasGap ? 1 : 0));
+    output.putInt(expectedSequence).put((byte) ((hasGap ? GAP_FLAG : 0) | (isCongested ? CONGESTION_FLAG : 0) | (hasQueue ? QUEUE_FLAG : 0)));
     output.put((byte) lossRunsPerMille).put((byte) lossRunLength);
   }
 
@@ -75,7 +83,10 @@ final class PacketHeader {
     receivedPacketCount = input.getInt();
     receivedBytes = input.getInt();
     expectedSequence = input.getInt();
-    hasGap = input.get() != 0;
+    int flags = input.get();
+    hasGap = (flags & GAP_FLAG) != 0;
+    hasQueue = (flags & QUEUE_FLAG) != 0;
+    isCongested = (flags & CONGESTION_FLAG) != 0;
     lossRunsPerMille = Byte.toUnsignedInt(input.get());
     lossRunLength = Byte.toUnsignedInt(input.get());
   }

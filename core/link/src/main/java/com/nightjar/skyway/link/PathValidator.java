@@ -18,9 +18,9 @@ public final class PathValidator {
 
   private static final long MIN_PROBE_INTERVAL_MICROS = 150_000;
   private static final long MAX_PROBE_INTERVAL_MICROS = 5_000_000;
-  private static final long MIN_STALL_TIMEOUT_MICROS = 400_000;
+  private static final long MIN_STALL_TIMEOUT_MICROS = 200_000;
   private static final long MAX_STALL_TIMEOUT_MICROS = 2_000_000;
-  private static final int STALL_ROUND_TRIP_COUNT = 4;
+  private static final int STALL_ROUND_TRIP_COUNT = 2;
 
   /** The carrier of datagrams. */
   @FunctionalInterface
@@ -32,6 +32,10 @@ public final class PathValidator {
   private final Link link;
   private final ProbeSender sender;
   private int maxPacketBytes;
+
+  /** The size before the last stall, until a probe has shown whether the path has changed. */
+  private int stalledPacketBytes;
+
   private int validationNumber;
   private long validatedMicros;
   private long nextProbeMicros = Long.MIN_VALUE;
@@ -52,6 +56,14 @@ public final class PathValidator {
     return maxPacketBytes;
   }
 
+  /**
+   * Returns whether the link's packets need the reliable carrier. Smaller packets follow oversized
+   * ones there, because overtaking those would make them count as lost.
+   */
+  public boolean needsReliableCarrier() {
+    return maxPacketBytes == 0 || link.hasOversizedPacket();
+  }
+
   /** Invalidates a stalled path, and probes the sizes that are not validated. */
   public void checkPath(long nowMicros) {
     long timeoutMicros =
@@ -60,13 +72,15 @@ public final class PathValidator {
             MAX_STALL_TIMEOUT_MICROS);
     if (maxPacketBytes > 0
         && Math.min(link.getStallMicros(nowMicros), nowMicros - validatedMicros) > timeoutMicros) {
+      stalledPacketBytes = maxPacketBytes;
       maxPacketBytes = 0;
       validationNumber++;
       nextProbeMicros = nowMicros;
       probeIntervalMicros = MIN_PROBE_INTERVAL_MICROS;
-    }
-    if (nowMicros < nextProbeMicros) {
+    } else if (nowMicros < nextProbeMicros) {
       return;
+    } else {
+      finishStall();
     }
     nextProbeMicros = nowMicros + probeIntervalMicros;
     probeIntervalMicros = Math.min(probeIntervalMicros * 3 / 2, MAX_PROBE_INTERVAL_MICROS);
@@ -97,8 +111,16 @@ public final class PathValidator {
       maxPacketBytes = size;
       validatedMicros = nowMicros;
       link.setMaxPacketBytes(size);
+      finishStall();
     }
     return true;
+  }
+
+  private void finishStall() {
+    if (maxPacketBytes < stalledPacketBytes) {
+      link.restartCongestionControl();
+    }
+    stalledPacketBytes = 0;
   }
 
   private void sendPacket(ByteBuffer packet, int number, int size) {

@@ -4,9 +4,9 @@ package com.nightjar.skyway.link;
  * Derives a link's queueing delay from its delays. As in LEDBAT (RFC 6817), that is the lowest
  * recent delay less the <i>base delay</i>, the lowest of a much longer time.
  */
-public final class QueueDelayFilter {
+final class QueueDelayFilter {
   /** The base delay can rise once in each period, to follow a longer route or a clock's drift. */
-  public static final long PERIOD_MICROS = 4_000_000;
+  static final long PERIOD_MICROS = 4_000_000;
 
   /** A delay that changes by less than this in a period is not that of a growing queue. */
   private static final long MAX_DRIFT_MICROS = PERIOD_MICROS / 1_000;
@@ -22,7 +22,7 @@ public final class QueueDelayFilter {
   private long periodStartMicros = Long.MIN_VALUE / 4;
 
   /** Unless the delay is constant, a period raises the base by at most {@code maxRiseMicros}. */
-  public void addSample(long nowMicros, long delayMicros, long maxRiseMicros) {
+  void addSample(long nowMicros, long delayMicros, long maxRiseMicros) {
     baseMicros = Math.min(baseMicros, delayMicros);
     intervalMinMicros = Math.min(intervalMinMicros, delayMicros);
     periodMinMicros = Math.min(periodMinMicros, delayMicros);
@@ -36,7 +36,7 @@ public final class QueueDelayFilter {
     }
   }
 
-  public long getBaseMicros() {
+  long getBaseMicros() {
     return baseMicros;
   }
 
@@ -44,7 +44,7 @@ public final class QueueDelayFilter {
    * Returns the queueing delay of the samples since the previous call, of which there must be one.
    * A delay above {@code maxSteadyMicros} that stays constant becomes the base.
    */
-  public long finishInterval(long maxSteadyMicros) {
+  long finishInterval(long maxSteadyMicros) {
     if (intervalMinMicros - baseMicros <= maxSteadyMicros
         || Math.abs(intervalMinMicros - steadyMicros) > MAX_DRIFT_MICROS) {
       steadyMicros = intervalMinMicros;

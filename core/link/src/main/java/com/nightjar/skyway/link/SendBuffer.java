@@ -31,13 +31,33 @@ final class SendBuffer {
   private long queuedEnd;
   private long lostStart = Long.MAX_VALUE;
   private long retransmittedEnd;
+  private long oversizedEnd;
+  private long unsentBytes;
 
   SendBuffer(SymbolPool pool) {
     this.pool = pool;
   }
 
   void setMaxSymbolBytes(int byteCount) {
+    oversizedEnd = byteCount < maxSymbolBytes ? queuedEnd : oversizedEnd;
     maxSymbolBytes = byteCount;
+  }
+
+  long getUnsentBytes() {
+    return unsentBytes;
+  }
+
+  boolean hasOversizedSymbol() {
+    return acknowledgedEnd < oversizedEnd;
+  }
+
+  /** Returns the size of the unsent and the lost symbols, each with {@code headerBytes}. */
+  long countWaitingBytes(int headerBytes) {
+    long byteCount = unsentBytes + (queuedEnd - sentEnd) * (headerBytes + Symbol.PREFIX_BYTES);
+    for (long sequence = Math.max(lostStart, acknowledgedEnd); sequence < retransmittedEnd; sequence++) {
+      byteCount += sentMicros[getIndex(sequence)] == LOST ? headerBytes + getSymbol(sequence).length : 0;
+    }
+    return byteCount;
   }
 
   /** Copies the message, or returns false if the buffer is too full. */
@@ -76,6 +96,7 @@ final class SendBuffer {
     sentMicros[getIndex(sentEnd)] = nowMicros;
     Symbol symbol = getSymbol(sentEnd++);
     symbol.writePrefix();
+    unsentBytes -= symbol.length - Symbol.PREFIX_BYTES;
     return symbol;
   }
 
@@ -134,6 +155,7 @@ final class SendBuffer {
 
   private void appendBytes(ByteBuffer input) {
     int offset = input.position();
+    unsentBytes += input.remaining();
     while (offset < input.limit()) {
       if (!hasUnsentSymbol() || getSymbol(queuedEnd - 1).length >= maxSymbolBytes) {
         Symbol empty = pool.acquireSymbol();

@@ -23,6 +23,10 @@ final class LinkPair {
   /** One end, its outbound path, and the statistics of the messages that it has sent. */
   final class End {
     final SimulatedPath path = new SimulatedPath(random);
+
+    /** Has no MTU. It is used while {@link #hasSecondCarrier} and the validator requires it. */
+    final SimulatedPath secondPath = new SimulatedPath(random);
+
     final Link link;
     final PathValidator validator;
     final long[] packetCounts = new long[Link.PacketKind.values().length];
@@ -47,7 +51,7 @@ final class LinkPair {
               new LinkGroup(() -> (equals(first) ? second : first).path.hasOverflowed),
               (kind, packet) -> {
                 packetCounts[kind.ordinal()]++;
-                path.sendPacket(nowMicros, packet);
+                selectPath().sendPacket(nowMicros, packet);
               },
               clockOffsetMicros);
       validator = new PathValidator(link, packet -> path.sendPacket(nowMicros, packet));
@@ -75,11 +79,19 @@ final class LinkPair {
       path.sentBytes = 0;
     }
 
+    private SimulatedPath selectPath() {
+      return hasSecondCarrier && validator.needsReliableCarrier() ? secondPath : path;
+    }
+
     private void runPoll(End peer) {
       if (nowMicros < pausedUntilMicros) {
         return;
       }
       long localMicros = nowMicros + clockOffsetMicros;
+      for (ByteBuffer packet; (packet = peer.secondPath.pollPacket(nowMicros)) != null; ) {
+        link.recordSecondCarrier(localMicros);
+        assertThat(link.receivePacket(localMicros, packet)).isTrue();
+      }
       for (ByteBuffer packet; (packet = peer.path.pollPacket(nowMicros)) != null; ) {
         boolean isWellFormed =
             PathValidator.isValidationPacket(packet)
@@ -121,6 +133,7 @@ final class LinkPair {
   final End second;
   long nowMicros;
   boolean isCreatingMessages = true;
+  boolean hasSecondCarrier;
 
   LinkPair(long seed) {
     random = new SplittableRandom(seed);

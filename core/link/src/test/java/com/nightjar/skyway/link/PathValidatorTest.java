@@ -27,6 +27,22 @@ final class PathValidatorTest {
     assertThat(validator.getMaxPacketBytes()).isEqualTo(Link.MAX_PACKET_BYTES);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1300, 20", "1300, 3", "1000, 20", "0, 20"})
+  void keepsItsRateWhenTheMtuFalls(int mtu, double megabitsPerSecond) {
+    pair.hasSecondCarrier = true;
+    pair.first.setMegabitsPerSecond(megabitsPerSecond);
+    pair.runFor(SECOND_MICROS);
+
+    pair.first.path.maxPacketBytes = mtu - SimulatedPath.CARRIER_BYTES;
+    pair.runFor(3 * SECOND_MICROS / 2);
+    assertThat(pair.first.getExtraDelayMicros(1)).isLessThan(600_000);
+
+    pair.first.clearStatistics();
+    pair.runFor(SECOND_MICROS);
+    assertThat(pair.first.getExtraDelayMicros(1)).isZero();
+  }
+
   @Test
   void invalidatesPathWhoseReturnDirectionIsBlocked() {
     pair.runFor(SECOND_MICROS);

@@ -3,13 +3,13 @@ package com.nightjar.skyway.replication;
 import java.util.Arrays;
 
 /**
- * Limits this member's appends to what its links carry, while every majority includes a link whose
- * {@link SendWindow} is limited. A peer decides only with every stream, so the budget then follows
- * the slowest link, except for those that are far slower than the fastest majority. While a
- * majority has spare capacity, and so can relay, it ignores all saturated links.
+ * Limits this member's appends to what its links carry, while every majority includes a congested
+ * link. A peer decides only with every stream, so the budget then follows the slowest link, except
+ * for those that are far slower than the fastest majority. While a majority has spare capacity, and
+ * so can relay, there is no limit.
  */
 final class AppendBudget {
-  private static final int MAX_WINDOW_RATIO = 4;
+  private static final int MAX_CAPACITY_RATIO = 4;
   private static final long SMOOTHING_MICROS = 200_000;
 
   /** A budget that is always exhausted adds this to the backlog of the median link. */
@@ -18,9 +18,11 @@ final class AppendBudget {
   private final MemberState member;
   private final MemberClock clock;
   private final PeerGroup peers;
-  private final long[] sortBuffer;
+  private final double[] capacities;
+  private final long[] backlogsMicros;
   private long remainingBytes = Long.MAX_VALUE;
   private long backlogMicros;
+  private long maxBacklogMicros;
   private double exhaustedShare;
   private boolean isLimited;
 
@@ -28,7 +30,8 @@ final class AppendBudget {
     this.member = member;
     this.clock = clock;
     this.peers = peers;
-    this.sortBuffer = new long[member.memberCount];
+    this.capacities = new double[member.memberCount];
+    this.backlogsMicros = new long[member.memberCount];
   }
 
   /** Called at each flush, after the frames are sent. */
@@ -37,27 +40,25 @@ final class AppendBudget {
     double weight = Math.min(1, (double) member.flushIntervalMicros / SMOOTHING_MICROS);
     exhaustedShare += weight * ((isExhausted() ? 1 : 0) - exhaustedShare);
     remainingBytes = Long.MAX_VALUE;
-    backlogMicros = 0;
-    long quorumWindowBytes = findQuorumWindowBytes(now);
-    isLimited = quorumWindowBytes != SendWindow.UNLIMITED_BYTES;
-    if (!isLimited) {
-      return;
-    }
-    boolean isQuorumSaturated = countUnsaturatedVoters(now) < member.majority;
+    maxBacklogMicros = 0;
+    double quorumCapacity = findQuorumCapacity(now);
+    isLimited = Double.isFinite(quorumCapacity);
     int count = 0;
     for (PeerLink link : peers.getLinks()) {
-      if (link.isReachableVoter(now)
-          && (isQuorumSaturated || !link.window.isSaturated(now))
-          && MAX_WINDOW_RATIO * link.window.getWindowBytes() >= quorumWindowBytes) {
-        remainingBytes = Math.min(remainingBytes, link.window.getAppendBytes());
-        sortBuffer[count++] = link.window.getBacklogMicros(now);
+      if (link.isReachableVoter(now)) {
+        maxBacklogMicros = Math.max(maxBacklogMicros, link.backlog.getMicros());
+        if (isLimited && MAX_CAPACITY_RATIO * link.backlog.getBytesPerMicro() >= quorumCapacity) {
+          remainingBytes = Math.min(remainingBytes, link.backlog.getAppendBytes());
+          backlogsMicros[count++] = Math.max(1, link.backlog.getMicros());
+        }
       }
     }
     // With packet loss, some link nearly always waits for a retransmission.
-    Arrays.sort(sortBuffer, 0, count);
+    Arrays.sort(backlogsMicros, 0, count);
     backlogMicros =
-        (count == 0 ? 0 : sortBuffer[count / 2])
-            + (long) (exhaustedShare * EXHAUSTED_BACKLOG_MICROS);
+        count == 0
+            ? 0
+            : backlogsMicros[count / 2] + (long) (exhaustedShare * EXHAUSTED_BACKLOG_MICROS);
   }
 
   void chargePayload(int byteCount) {
@@ -77,23 +78,20 @@ final class AppendBudget {
     return backlogMicros;
   }
 
-  private int countUnsaturatedVoters(long now) {
-    int count = 1;
-    for (PeerLink link : peers.getLinks()) {
-      count += link.isReachableVoter(now) && !link.window.isSaturated(now) ? 1 : 0;
-    }
-    return count;
+  /** Returns the longest backlog of any link to a reachable voter. */
+  long getMaxBacklogMicros() {
+    return maxBacklogMicros;
   }
 
-  private long findQuorumWindowBytes(long now) {
+  private double findQuorumCapacity(long now) {
     int count = 0;
-    sortBuffer[count++] = SendWindow.UNLIMITED_BYTES;
+    capacities[count++] = Double.POSITIVE_INFINITY;
     for (PeerLink link : peers.getLinks()) {
       if (link.isReachableVoter(now)) {
-        sortBuffer[count++] = link.window.getWindowBytes();
+        capacities[count++] = link.backlog.getBytesPerMicro();
       }
     }
-    Arrays.sort(sortBuffer, 0, count);
-    return sortBuffer[Math.max(0, count - member.majority)];
+    Arrays.sort(capacities, 0, count);
+    return capacities[Math.max(0, count - member.majority)];
   }
 }

@@ -12,6 +12,7 @@ final class AppendPolicy {
   private final StreamLeader ownLeader;
   private final LogWriter writer;
   private final AppendBudget budget;
+  private int forwardTarget;
 
   AppendPolicy(
       MemberState member,
@@ -50,9 +51,20 @@ final class AppendPolicy {
     return canAppend() ? Math.clamp(leadMicros, 0, LinkReport.NO_APPEND - 1) : LinkReport.NO_APPEND;
   }
 
+  /** See {@link LinkReport#hasLinkBacklog}. */
+  boolean hasLinkBacklog() {
+    return budget.getMaxBacklogMicros() > LinkBacklog.FORWARD_MICROS / 2;
+  }
+
   /** See {@link Replicator#selectAppendingMember}. */
   int selectAppendingMember(boolean mayAppendLocally) {
     long ownLeadMicros = mayAppendLocally ? getAppendLeadMicros() : LinkReport.NO_APPEND;
+    if (budget.getMaxBacklogMicros() > LinkBacklog.FORWARD_MICROS) {
+      int peer = selectNextForwardTarget();
+      if (peer >= 0) {
+        return peer;
+      }
+    }
     if (ownLeadMicros <= member.flushIntervalMicros) {
       return member.memberIndex;
     }
@@ -70,6 +82,8 @@ final class AppendPolicy {
         boolean isPrompt = MemberMasks.containsMember(health.getLowLagMask(), link.peer);
         long verdictMicros =
             link.delay.getMinRoundTripMicros() / 2
+                + link.backlog.getMicros()
+                + (report.hasLinkBacklog() ? Timing.CONGESTION_ALLOWANCE_MICROS : 0)
                 + (isPrompt ? member.flushIntervalMicros : health.getSuspicionTimeoutMicros())
                 + estimateVerdictMicros(report.appendLeadMicros(), report.quorumRoundTripMicros());
         if (verdictMicros < lowestMicros) {
@@ -81,14 +95,33 @@ final class AppendPolicy {
     return health.hasMajority() ? selected : -1;
   }
 
+  /**
+   * An entry takes all of its member's links, and a forwarded plan only one. The peers take turns,
+   * because the capacity of their links is unknown until it is exceeded. Returns -1 if none has any.
+   */
+  private int selectNextForwardTarget() {
+    for (int count = 0; count < member.memberCount && health.hasMajority(); count++) {
+      forwardTarget = (forwardTarget + 1) % member.memberCount;
+      PeerLink link = peers.getLink(forwardTarget);
+      if (link.getReport().link().appendLeadMicros() <= member.flushIntervalMicros
+          && health.isLive(link.peer)
+          && canForward(link, /* canAppendLocally= */ true)) {
+        return forwardTarget;
+      }
+    }
+    return -1;
+  }
+
   /** A forwarded proposal also returns as an entry, so it avoids a link that may be filling. */
   private boolean canForward(PeerLink link, boolean canAppendLocally) {
-    SendWindow window = link.window;
-    long overdueMicros = window.getOverdueMicros(clock.getNowMicros());
-    if (canAppendLocally || (isOwnStreamOpen() && budget.isExhausted())) {
-      return !window.isLimited() && overdueMicros < MAX_FORWARD_OVERDUE_MICROS;
+    long latenessMicros =
+        link.getEchoLatenessMicros(clock.getNowMicros()) - link.backlog.getMicros();
+    if (link.backlog.getAppendBytes() <= 0) {
+      return false;
     }
-    return window.getPushBytes(clock) > 0 && overdueMicros < Timing.REACHABILITY_TIMEOUT_MICROS;
+    return canAppendLocally || (isOwnStreamOpen() && budget.isExhausted())
+        ? !link.getReport().link().hasLinkBacklog() && latenessMicros < MAX_FORWARD_OVERDUE_MICROS
+        : latenessMicros < Timing.REACHABILITY_TIMEOUT_MICROS + LinkBacklog.MAX_APPEND_MICROS;
   }
 
   /** Returns the time from an append until this member has the commit and every watermark. */

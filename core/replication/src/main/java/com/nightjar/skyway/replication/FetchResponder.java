@@ -53,19 +53,17 @@ final class FetchResponder {
   }
 
   /** Answers or queues a request. It supersedes the peer's earlier one for the same stream. */
-  void addRequest(int peer, FetchRequest request, MemberClock clock) {
-    long nowMicros = clock.getNowMicros();
+  void addRequest(int peer, FetchRequest request) {
     Key key = new Key(peer, request.stream());
-    SendWindow window = peers.getLink(peer).window;
-    if (window.isCongested(nowMicros) || window.getWindowBytes() < CHUNK_BYTES) {
+    LinkBacklog backlog = peers.getLink(peer).backlog;
+    if (backlog.isNarrow(CHUNK_BYTES)) {
       // The bulk connection may share the bottleneck. The peer repeats an unanswered request.
       responses.remove(key);
-      int maxBytes = Math.min(window.getFetchBytes(clock), CHUNK_BYTES);
+      int maxBytes = Math.min(backlog.getFetchBytes(), CHUNK_BYTES);
       if (maxBytes > 0) {
         sendLiveFrame(
             peer,
-            codec.encodeFrame(createChunk(peer, new Response(request, 1), maxBytes)),
-            nowMicros);
+            codec.encodeFrame(createChunk(peer, new Response(request, 1), maxBytes)));
       }
       return;
     }
@@ -81,12 +79,12 @@ final class FetchResponder {
     if (encoded.remaining() > MAX_LIVE_RESPONSE_BYTES) {
       environment.sendBulkFrame(peer, encoded);
     } else {
-      sendLiveFrame(peer, encoded, nowMicros);
+      sendLiveFrame(peer, encoded);
     }
   }
 
-  private void sendLiveFrame(int peer, ByteBuffer encoded, long nowMicros) {
-    peers.getLink(peer).window.recordFrame(nowMicros, encoded.remaining());
+  private void sendLiveFrame(int peer, ByteBuffer encoded) {
+    peers.getLink(peer).backlog.recordMessage(encoded.remaining());
     environment.sendFrame(peer, encoded);
   }
 

@@ -82,7 +82,7 @@ final class FrameFactory {
                 leads.getRequestedLeadMicros(link.peer),
                 appends.getAppendLeadMicros(),
                 member.syncLatencyMicros,
-                link.window.isCongested(clock.getNowMicros())),
+                appends.hasLinkBacklog()),
             shared.recovery(),
             shared.streams());
     return new Frame(

@@ -69,13 +69,21 @@ final class FrameSender {
     voteCount++;
   }
 
+  void refreshLinkStates() {
+    for (PeerLink link : peers.getLinks()) {
+      if (link.peer != member.memberIndex) {
+        link.backlog.setState(environment.getLinkState(link.peer));
+      }
+    }
+  }
+
   /** Sends the frames that cannot wait for the next poll. */
   void sendDueFrames() {
     sendFrames(this::isFrameDue);
     StreamLog ownLog = leaders.get(member.memberIndex).stream.log;
     for (PeerLink link : peers.getLinks()) {
       PushCursor cursor = outboxes.get(link.peer).cursors.get(member.memberIndex);
-      link.window.setWithheldBytes(link.window.isLimited() ? cursor.getUnsentBytes(ownLog) : 0);
+      link.backlog.setWithheldBytes(link.backlog.isCongested() ? cursor.getUnsentBytes(ownLog) : 0);
     }
   }
 
@@ -96,7 +104,7 @@ final class FrameSender {
 
   private boolean isThrottled(PeerLink link) {
     long now = clock.getNowMicros();
-    return now - outboxes.get(link.peer).sentAtMicros < link.window.getFrameIntervalMicros(now);
+    return now - outboxes.get(link.peer).sentAtMicros < link.backlog.getFrameIntervalMicros();
   }
 
   private boolean isFrameDue(PeerLink link) {
@@ -156,7 +164,7 @@ final class FrameSender {
   private void sendLiveFrame(PeerLink link, Outbox outbox, FrameFactory.SharedFields shared) {
     List<Segment> segments = new ArrayList<>(2);
     int remainingBytes = MAX_LIVE_ENTRY_BYTES;
-    int windowBytes = link.window.getPushBytes(clock);
+    int pushBytes = link.backlog.getPushBytes();
     for (int offset = 1; offset <= leaders.size(); offset++) {
       // This member's stream is last, because admission control can shorten only its backlog.
       int stream = (member.memberIndex + offset) % leaders.size();
@@ -169,18 +177,15 @@ final class FrameSender {
                 .createNextSegment(
                     leader.stream,
                     link.getStreamReport(stream),
-                    Math.min(remainingBytes, windowBytes));
+                    Math.min(remainingBytes, pushBytes));
         segments.add(segment);
         remainingBytes -= segment.getByteCount();
-        windowBytes -= segment.getByteCount();
-        if (windowBytes <= 0 && segment.getLastIndex() < leader.stream.log.getLastIndex()) {
-          link.window.recordFullWindow(clock.getNowMicros());
-        }
+        pushBytes -= segment.getByteCount();
       }
     }
     Frame frame = frames.createFrame(link, shared, false, segments, outbox.requests, List.of());
     ByteBuffer encoded = codec.encodeFrame(frame);
-    link.window.recordFrame(clock.getNowMicros(), encoded.remaining());
+    link.backlog.recordMessage(encoded.remaining());
     environment.sendFrame(link.peer, encoded);
     outbox.requests.clear();
     outbox.voteDeadlineMicros = Long.MAX_VALUE;

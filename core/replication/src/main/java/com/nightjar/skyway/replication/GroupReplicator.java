@@ -199,6 +199,7 @@ final class GroupReplicator implements Replicator {
   public void flushOutput() {
     requireStarted(true, "flushOutput");
     startStep();
+    sender.refreshLinkStates();
     synchronizer.steerClocks();
     suspensions.suspendSilentPeers();
     if (clock.getNowMicros() - lagsRefreshedAtMicros >= Timing.LAG_REFRESH_INTERVAL_MICROS) {
@@ -379,7 +380,7 @@ final class GroupReplicator implements Replicator {
 
   @Override
   public void recordForward(int peer, int byteCount) {
-    peers.getLink(peer).window.recordMessage(byteCount);
+    peers.getLink(peer).backlog.recordMessage(byteCount);
   }
 
   @Override
@@ -462,7 +463,7 @@ final class GroupReplicator implements Replicator {
       proxies.recordReport(link);
     }
     for (FetchRequest request : frame.requests()) {
-      responder.addRequest(link.peer, request, clock);
+      responder.addRequest(link.peer, request);
     }
   }
 

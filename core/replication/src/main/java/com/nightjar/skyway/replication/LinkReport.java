@@ -11,7 +11,7 @@ package com.nightjar.skyway.replication;
  * @param appendLeadMicros how far ahead of its clock the sender would stamp an entry, or {@link
  *     #NO_APPEND}
  * @param syncLatencyMicros see {@link MemberState#syncLatencyMicros}
- * @param isCongested the sender's {@link SendWindow} for the recipient may withhold entries
+ * @param hasLinkBacklog whether a link of the sender is too full for forwarded plans
  */
 record LinkReport(
     long voteDelayMicros,
@@ -20,7 +20,7 @@ record LinkReport(
     long requestedLeadMicros,
     long appendLeadMicros,
     long syncLatencyMicros,
-    boolean isCongested) {
+    boolean hasLinkBacklog) {
   /** The append lead of a member that cannot append. It is also the highest value of any field. */
   static final long NO_APPEND = Integer.MAX_VALUE;
 

@@ -51,7 +51,7 @@ final class PeerHealth {
         lowLagMask = MemberMasks.addMember(lowLagMask, link.peer);
       }
       if (link.peer != member.memberIndex
-          && (latenessMicros > getFenceTimeoutMicros() || !link.getReport().isVoting())) {
+          && (latenessMicros > getFenceTimeoutMicros() + getCongestionAllowanceMicros(link) || !link.getReport().isVoting())) {
         silentMask = MemberMasks.addMember(silentMask, link.peer);
       }
       if (link.getReport().isVoting()) {
@@ -77,6 +77,13 @@ final class PeerHealth {
 
   int getLowLagMask() {
     return lowLagMask;
+  }
+
+  /** Returns whether the frames of {@code peer} wait in a queue that it still limits itself. */
+  boolean isQueueTolerable(int peer) {
+    PeerLink link = peers.getLink(peer);
+    return link.isInboundCongested()
+        && link.getLatenessMicros(clock.getNowMicros()) < LinkBacklog.RELAY_MICROS;
   }
 
   /** Returns the peers that do not vote, or whose frames are later than the fence timeout. */
@@ -136,7 +143,7 @@ final class PeerHealth {
     long maxDelayMicros = Math.max(ACCEPTED_DELAY_MICROS, quorumRoundTripMicros);
     return Math.min(link.delay.getMinRoundTripMicros() / 2, maxDelayMicros)
         + getSuspicionTimeoutMicros()
-        + (link.isInboundCongested() ? Timing.CONGESTION_ALLOWANCE_MICROS : 0)
+        + getCongestionAllowanceMicros(link)
         + member.flushIntervalMicros;
   }
 
@@ -153,6 +160,10 @@ final class PeerHealth {
     commonLatenessMicros =
         Math.max(
             medianMicros, Math.max(Timing.MIN_HEARTBEAT_INTERVAL_MICROS, member.deferralMicros));
+  }
+
+  private static long getCongestionAllowanceMicros(PeerLink link) {
+    return link.isInboundCongested() ? Timing.CONGESTION_ALLOWANCE_MICROS : 0;
   }
 
   private void updateExcessSync(long now) {

@@ -9,7 +9,7 @@ import java.util.Arrays;
 final class PeerLink {
   final int peer;
   final DelayEstimator delay = new DelayEstimator();
-  final SendWindow window = new SendWindow();
+  final LinkBacklog backlog = new LinkBacklog();
   final LagHistory lags = new LagHistory();
 
   /** The lags by the monotonic clocks, which a step of a position clock does not raise. */
@@ -42,7 +42,9 @@ final class PeerLink {
     long nowMicros = clock.getNowMicros();
     long ageMicros =
         delay.hasSample() ? getLatenessMicros(nowMicros) + delay.getMinRoundTripMicros() / 2 : 0;
-    frameAges.recordLag(nowMicros, ageMicros);
+    // A watermark lead would move all of a congested peer's plans to the next member's links.
+    boolean isQueued = isInboundCongested();
+    frameAges.recordLag(nowMicros, isQueued ? 0 : ageMicros);
     // A peer that stalls while it recovers then leads its stream with a watermark lead. Its
     // position clock is not set yet.
     long lagMicros = clock.getSteeredMicros() - clocks.steeredMicros();
@@ -50,7 +52,8 @@ final class PeerLink {
     boolean isStep =
         clock.getUncappedMicros() - clocks.steeredMicros() - ageMicros
             > QuorumFloor.MAX_LEAD_MICROS;
-    lags.recordLag(nowMicros, report.isVoting() && !isStep ? lagMicros : ageMicros);
+    lagMicros = report.isVoting() && !isStep ? lagMicros : ageMicros;
+    lags.recordLag(nowMicros, isQueued ? 0 : lagMicros);
     sequence = frame.sequence();
     clocks = frame.clocks();
     incarnations = frame.incarnations();
@@ -59,16 +62,10 @@ final class PeerLink {
       echoedMicros = clocks.echoedMicros();
       long roundTripMicros = nowMicros - clocks.echoedMicros() - clocks.echoDelayMicros();
       delay.addSample(nowMicros, Math.max(0, roundTripMicros), clocks.monotonicMicros());
-      window.recordEcho(nowMicros, clocks);
-      long allowanceMicros =
-          frame.report().link().isCongested() || window.isCongested(nowMicros)
-              ? Timing.CONGESTION_ALLOWANCE_MICROS
-              : 0;
-      long delayMicros =
-          Math.min(
-              delay.getMinRoundTripMicros() + allowanceMicros, Timing.MAX_SUSPICION_TIMEOUT_MICROS);
       reachableUntilMicros =
-          clocks.echoedMicros() + delayMicros + Timing.REACHABILITY_TIMEOUT_MICROS;
+          clocks.echoedMicros()
+              + Math.min(delay.getMinRoundTripMicros(), Timing.MAX_SUSPICION_TIMEOUT_MICROS)
+              + Timing.REACHABILITY_TIMEOUT_MICROS;
     }
     PeerReport previous = report;
     report = frame.report();
@@ -130,16 +127,22 @@ final class PeerLink {
 
   /** Returns the time until which frames are known to have passed in both directions recently. */
   long getReachableUntilMicros() {
-    return reachableUntilMicros;
+    return reachableUntilMicros
+        + (backlog.isCongested() || isInboundCongested() ? Timing.CONGESTION_ALLOWANCE_MICROS : 0);
   }
 
   boolean isReachable(long nowMicros) {
-    return nowMicros < reachableUntilMicros;
+    return nowMicros < getReachableUntilMicros();
   }
 
-  /** Returns whether the peer reports that its link to this member is congested. */
+  /** Returns whether the link delays the peer's frames although the peer runs. */
   boolean isInboundCongested() {
-    return report.link().isCongested();
+    return backlog.isInboundDelayed();
+  }
+
+  /** Returns the age of the last frame that the peer has echoed, less the round trip. */
+  long getEchoLatenessMicros(long nowMicros) {
+    return nowMicros - echoedMicros - delay.getMinRoundTripMicros();
   }
 
   boolean isReachableVoter(long nowMicros) {

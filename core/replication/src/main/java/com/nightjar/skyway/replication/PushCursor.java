@@ -5,7 +5,7 @@ final class PushCursor {
   /** A peer that starts further behind fetches the rest on the bulk connection. */
   private static final long MAX_BACKLOG_ENTRIES = 2_048;
 
-  /** A horizon or a seal is sent whatever the limit, so that a full window stops no idle stream. */
+  /** A horizon or a seal is sent whatever the limit, so that a full link stops no idle stream. */
   private static final int MAX_EXEMPT_BYTES = 2 * LogEntry.OVERHEAD_BYTES;
 
   private boolean isActive;

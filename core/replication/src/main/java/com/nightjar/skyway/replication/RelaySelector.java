@@ -44,7 +44,8 @@ final class RelaySelector {
 
   private int selectRelay(int leader, int currentRelay) {
     if (leader == member.memberIndex
-        || MemberMasks.containsMember(health.getLowLagMask(), leader)) {
+        || MemberMasks.containsMember(health.getLowLagMask(), leader)
+        || health.isQueueTolerable(leader)) {
       return -1;
     }
     int candidateMask = 0;

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.replication;
 
+import com.nightjar.skyway.link.LinkState;
 import java.nio.ByteBuffer;
 
 /** The clocks, network and log that the runtime or the simulator gives to a {@link Replicator}. */
@@ -15,6 +16,9 @@ public interface ReplicationEnvironment {
    * but may be lost, duplicated or reordered.
    */
   void sendFrame(int peer, ByteBuffer frame);
+
+  /** Returns the state of the link that carries the live frames to and from {@code peer}. */
+  LinkState getLinkState(int peer);
 
   /** Sends a catch-up frame of at most 8 MiB on a connection that never delays live frames. */
   void sendBulkFrame(int peer, ByteBuffer frame);

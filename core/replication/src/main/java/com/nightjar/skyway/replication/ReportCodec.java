@@ -62,7 +62,7 @@ final class ReportCodec {
     writeDuration(output, report.requestedLeadMicros());
     writeDuration(output, report.appendLeadMicros());
     writeDuration(output, report.syncLatencyMicros());
-    output.put((byte) (report.isCongested() ? 1 : 0));
+    output.put((byte) (report.hasLinkBacklog() ? 1 : 0));
   }
 
   private static void writeDuration(ByteBuffer output, long micros) {

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.replication;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static com.nightjar.skyway.replication.SimulatedGroup.SECOND_MICROS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -81,6 +82,26 @@ class NarrowLinkTest {
     group.verifyConvergence();
   }
 
+  /** The rush, whose busiest member sends 20 Mbit/s, on links of 15 Mbit/s. */
+  @ParameterizedTest
+  @ValueSource(longs = {50_000, 2_000_000})
+  void decidesEveryPlanOfOneMemberWhoseLinksAreTooNarrow(long maxQueueMicros) {
+    int[] megabitsPerSecond = {6, 5, 4, 20, 7, 8, 11, 4, 3, 3, 2, 2};
+    VerdictTimer timer = new VerdictTimer(1, 4_000);
+    timer.submitIntervalMicros = 250;
+    timer.payloadBytesByMember = member -> 375 * megabitsPerSecond[member];
+    timer.connections.maxQueueMicros = maxQueueMicros;
+    timer.runLoad(SECOND_MICROS / 2);
+    timer.group.network.bottleneckIndex = Bottleneck.EACH_LINK.createIndexFunction();
+    timer.group.network.bottleneckBytesPerSecond = 15_000_000 / Byte.SIZE;
+
+    timer.runLoad(3 * SECOND_MICROS);
+
+    assertThat(timer.measureLatencyMicros(_ -> true, 0.99)).isLessThan(300_000);
+    assertThat(timer.measureLatencyMicros(_ -> true, 1)).isLessThan(SECOND_MICROS);
+    assertThat(timer.group.countLimits()).isZero();
+  }
+
   @Test
   void relaysPastOneNarrowLinkAfterEarlierCongestion() {
     SimulatedGroup group = startLoadedGroup(3);
@@ -93,11 +114,11 @@ class NarrowLinkTest {
   }
 
   @Test
-  void forwardsAtMostOneWindowToEachPeer() {
+  void forwardsAtMostOneBacklogToEachPeer() {
     SimulatedGroup group = startLoadedGroup(3);
     limitLinks(group, Bottleneck.EACH_LINK, 150_000);
     group.appendIntervalMicros = 0;
-    group.runFor(5 * SECOND_MICROS);
+    group.runFor(SECOND_MICROS);
     Replicator replicator = group.getMember(0).replicator;
 
     int forwardCount = 0;
@@ -158,6 +179,7 @@ class NarrowLinkTest {
     group.network.bottleneckIndex =
         Bottleneck.values()[group.random.nextInt(Bottleneck.values().length)].createIndexFunction();
     group.network.bottleneckBytesPerSecond = group.random.nextLong(100_000, 500_000);
+    new SimulatedConnections(group).maxQueueMicros = seed % 8 < 4 ? Long.MAX_VALUE : 50_000;
     group.startAllMembers();
     group.runFor(5 * SECOND_MICROS);
     FaultSchedule faults = new FaultSchedule(group);
@@ -169,6 +191,7 @@ class NarrowLinkTest {
 
   private static SimulatedGroup startLoadedGroup(int memberCount) {
     SimulatedGroup group = SimulatedGroup.startGroup(memberCount);
+    new SimulatedConnections(group).maxQueueMicros = Long.MAX_VALUE;
     group.payloadBytes = PAYLOAD_BYTES;
     group.appendIntervalMicros = SECOND_MICROS / APPENDS_PER_SECOND / memberCount;
     group.runFor(SECOND_MICROS);

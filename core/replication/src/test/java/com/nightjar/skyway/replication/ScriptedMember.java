@@ -1,5 +1,6 @@
 package com.nightjar.skyway.replication;
 
+import com.nightjar.skyway.link.LinkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
@@ -205,6 +206,11 @@ final class ScriptedMember implements ReplicationEnvironment, ReplicationListene
   @Override
   public void sendFrame(int peer, ByteBuffer frame) {
     lastFrame = codec.decodeFrame(frame);
+  }
+
+  @Override
+  public LinkState getLinkState(int peer) {
+    return LinkState.UNCONGESTED;
   }
 
   @Override

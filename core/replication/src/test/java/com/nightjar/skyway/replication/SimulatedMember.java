@@ -1,5 +1,6 @@
 package com.nightjar.skyway.replication;
 
+import com.nightjar.skyway.link.LinkState;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.function.BooleanSupplier;
@@ -184,6 +185,12 @@ final class SimulatedMember implements ReplicationEnvironment {
   public void sendFrame(int peer, ByteBuffer frame) {
     sentFrameCounts[peer]++;
     group.network.sendLiveFrame(index, peer, frame);
+  }
+
+  @Override
+  public LinkState getLinkState(int peer) {
+    SimulatedConnections connections = group.network.connections;
+    return connections == null ? LinkState.UNCONGESTED : connections.getLinkState(index, peer);
   }
 
   @Override

@@ -99,8 +99,9 @@ final class VerdictTimer {
       appendPlan(member, plan);
     } else if (target >= 0) {
       SimulatedMember peer = group.getMember(target);
-      peer.scheduleTask(
-          group.network.delayMicros[member.index][target], () -> appendPlan(peer, plan));
+      int byteCount = payloadBytesByMember.applyAsInt(plan.memberIndex);
+      member.replicator.recordForward(target, byteCount);
+      connections.sendProposal(member.index, target, byteCount, () -> appendPlan(peer, plan));
     }
     member.scheduleTask(RETRY_MICROS, () -> proposePlan(member, plan));
   }

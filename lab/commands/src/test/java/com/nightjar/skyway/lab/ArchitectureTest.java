@@ -34,7 +34,7 @@ final class ArchitectureTest {
     "link,        link",
     "replication, replication link",
     "storage,     storage model",
-    "replica,     replica model membership engine replication storage",
+    "replica,     replica model membership engine link replication storage",
     "api,         api model membership",
     "analysis,    analysis model solver api",
     "client,      client model api",

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.simulator;
 
+import com.nightjar.skyway.link.LinkState;
 import com.nightjar.skyway.membership.Layout;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.replica.Generation;
@@ -121,6 +122,10 @@ final class SimulatedGeneration {
         RecoveryConfig.DEFAULT,
         indexLimitBytes,
         identity);
+  }
+
+  LinkState getLinkState(int sender, int receiver) {
+    return links.getLinkState(sender, receiver);
   }
 
   void sendMessage(int sender, int receiver, MessageCategory category, ByteBuffer message) {

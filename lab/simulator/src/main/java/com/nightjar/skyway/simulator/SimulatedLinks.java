@@ -1,5 +1,6 @@
 package com.nightjar.skyway.simulator;
 
+import com.nightjar.skyway.link.LinkState;
 import com.nightjar.skyway.link.Link;
 import com.nightjar.skyway.link.LinkGroup;
 import com.nightjar.skyway.replica.MessageCategory;
@@ -91,6 +92,11 @@ final class SimulatedLinks {
   SimulatedLinks(EventLoop loop, SimulatedNetwork network) {
     this.loop = loop;
     this.network = network;
+  }
+
+  LinkState getLinkState(int sender, int receiver) {
+    End end = endsByDirection.get(new Direction(sender, receiver));
+    return end == null || !end.isOpen() ? LinkState.UNCONGESTED : end.link.getState(loop.getNowMicros());
   }
 
   /** Returns false if no link can carry the message. */

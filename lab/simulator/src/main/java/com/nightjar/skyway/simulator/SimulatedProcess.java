@@ -1,5 +1,6 @@
 package com.nightjar.skyway.simulator;
 
+import com.nightjar.skyway.link.LinkState;
 import com.nightjar.skyway.engine.Engines;
 import com.nightjar.skyway.replica.MessageCategory;
 import com.nightjar.skyway.replica.NodeStatus;
@@ -189,6 +190,11 @@ final class SimulatedProcess implements SequencerEnvironment {
   @Override
   public void sendMessage(int nodeIndex, MessageCategory category, ByteBuffer message) {
     node.getGeneration().sendMessage(node.getIndex(), nodeIndex, category, message);
+  }
+
+  @Override
+  public LinkState getLinkState(int nodeIndex) {
+    return node.getGeneration().getLinkState(node.getIndex(), nodeIndex);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.replica.sequencer;
 
+import com.nightjar.skyway.link.LinkState;
 import com.nightjar.skyway.model.BinaryReader;
 import com.nightjar.skyway.model.BinaryWriter;
 import com.nightjar.skyway.model.MalformedDataException;
@@ -373,6 +374,11 @@ public final class Sequencer {
     public void sendFrame(int peer, ByteBuffer frame) {
       frameForwarder.forwardDueFrame(peer, frame);
       environment.sendMessage(config.getPeerNode(peer), MessageCategory.LIVE, frame);
+    }
+
+    @Override
+    public LinkState getLinkState(int peer) {
+      return environment.getLinkState(config.getPeerNode(peer));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.runtime;
 
+import com.nightjar.skyway.link.LinkState;
 import com.nightjar.skyway.replica.MessageCategory;
 import com.nightjar.skyway.replica.ReplicaService;
 import com.nightjar.skyway.replica.message.RemotePredecessor;
@@ -111,6 +112,11 @@ final class SystemEnvironment implements SequencerEnvironment {
   @Override
   public void sendMessage(int nodeIndex, MessageCategory category, ByteBuffer message) {
     transport.sendMessage(nodeIndex, category, message);
+  }
+
+  @Override
+  public LinkState getLinkState(int nodeIndex) {
+    return transport.getLinkState(nodeIndex);
   }
 
   @Override

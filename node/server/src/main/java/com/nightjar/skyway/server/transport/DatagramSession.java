@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.transport;
 
+import com.nightjar.skyway.link.LinkState;
 import com.nightjar.skyway.link.Link;
 import com.nightjar.skyway.link.PathValidator;
 import com.nightjar.skyway.replica.MessageCategory;
@@ -10,8 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link Link} of one {@link PeerConnection}, and its carrier. It ends with the connection.
- * While the path is not valid it takes no messages, and finishes the earlier ones over the
- * connection.
+ * While the path is not valid, the connection carries its packets.
  *
  * <p>The connecting side sends to the address of the connection. The other side learns the address
  * from authentic datagrams, so NAT needs no configuration. It changes the address only while the
@@ -67,9 +67,13 @@ final class DatagramSession {
     return reportedDatagramBytes;
   }
 
-  /** Returns false if the connection must carry the message. */
+  LinkState getLinkState() {
+    return link.getState(DatagramEndpoint.getNowMicros());
+  }
+
+  /** Returns false if the message is too large for the link. */
   boolean offerMessage(MessageCategory category, ByteBuffer payload) {
-    if (validator.getMaxPacketBytes() == 0 || payload.remaining() > Link.MAX_MESSAGE_BYTES) {
+    if (payload.remaining() > Link.MAX_MESSAGE_BYTES) {
       return false;
     }
     if (link.queueMessage(category.ordinal(), payload)) {
@@ -94,8 +98,13 @@ final class DatagramSession {
     receivePacket(packet);
   }
 
-  /** Takes an authentic packet from a datagram or from the connection. */
-  void receivePacket(ByteBuffer packet) {
+  void receiveFromConnection(ByteBuffer packet) {
+    link.recordSecondCarrier(DatagramEndpoint.getNowMicros());
+    receivePacket(packet);
+    endpoint.finishBatch();
+  }
+
+  private void receivePacket(ByteBuffer packet) {
     long nowMicros = DatagramEndpoint.getNowMicros();
     hasNewPackets = true;
     boolean isWellFormed =
@@ -140,10 +149,10 @@ final class DatagramSession {
     } else if (kind == Link.PacketKind.RETRANSMISSION) {
       context.getCounter(TransportCounter.RETRANSMITTED_PACKETS).increment();
     }
-    if (packet.remaining() <= validator.getMaxPacketBytes()) {
-      writeDatagram(packet);
-    } else {
+    if (validator.needsReliableCarrier() || packet.remaining() > validator.getMaxPacketBytes()) {
       connection.writeFrame(Frames.encodeFrame(Frames.PACKET_TYPE, packet));
+    } else {
+      writeDatagram(packet);
     }
   }
 

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.transport;
 
+import com.nightjar.skyway.link.LinkState;
 import com.nightjar.skyway.replica.MessageCategory;
 import com.nightjar.skyway.server.transport.Frames.Frame;
 import io.netty.buffer.ByteBuf;
@@ -64,7 +65,11 @@ final class PeerConnection {
     return (InetSocketAddress) channel.remoteAddress();
   }
 
-  /** Sends the message in datagrams, or returns false if it needs {@link #writeFrame}. */
+  LinkState getLinkState() {
+    return session == null ? LinkState.UNCONGESTED : session.getLinkState();
+  }
+
+  /** Sends the message over the link, or returns false if it needs {@link #writeFrame}. */
   boolean offerMessage(MessageCategory category, ByteBuffer payload) {
     if (category == MessageCategory.LIVE) {
       startSession();
@@ -78,12 +83,11 @@ final class PeerConnection {
   }
 
   void receiveFrame(Frame frame) {
-    if (frame.type() == MessageCategory.LIVE.ordinal()) {
+    if (frame.type() == Frames.PACKET_TYPE && endpoint.getTrafficClass() == TrafficClass.LIVE) {
       startSession();
     }
     if (frame.type() == Frames.PACKET_TYPE && session != null) {
-      session.receivePacket(frame.payload());
-      session.getEndpoint().finishBatch();
+      session.receiveFromConnection(frame.payload());
     } else if (frame.type() != Frames.CONTROL_TYPE) {
       deliverMessage(frame.type(), frame.payload());
     }

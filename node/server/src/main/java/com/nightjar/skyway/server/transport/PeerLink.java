@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.transport;
 
+import com.nightjar.skyway.link.LinkState;
 import com.nightjar.skyway.replica.MessageCategory;
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
@@ -60,6 +61,11 @@ final class PeerLink {
       var _ =
           endpoint.getEventLoop().schedule(transmission, sendDelayMicros, TimeUnit.MICROSECONDS);
     }
+  }
+
+  LinkState getLinkState() {
+    PeerConnection connection = selectConnection();
+    return connection == null ? LinkState.UNCONGESTED : connection.getLinkState();
   }
 
   /** Adopts a connection after its handshake, closing the one that it supersedes. */

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.transport;
 
+import com.nightjar.skyway.link.LinkState;
 import com.nightjar.skyway.replica.MessageCategory;
 import io.netty.channel.EventLoop;
 import java.nio.ByteBuffer;
@@ -34,6 +35,11 @@ public final class PeerTransport {
    */
   public void sendMessage(int targetNode, MessageCategory category, ByteBuffer payload) {
     getEndpoint(TrafficClass.classifyCategory(category)).sendMessage(targetNode, category, payload);
+  }
+
+  /** Returns the state of the live link to {@code targetNode}, on the thread of that class. */
+  public LinkState getLinkState(int targetNode) {
+    return getEndpoint(TrafficClass.LIVE).getLink(targetNode).getLinkState();
   }
 
   /** Starts to take this transport's connections from the listener. */

@@ -16,7 +16,7 @@ had a p99 of 0.5 to 25 s, and sent three to five times their loss-free bytes.
 | The fallback is the earlier TCP path | Links between shards need it anyway. Packets in flight finish over it, so a switch loses nothing. |
 | Congestion is a deficit of 40 ms over several rounds | With my first rule, two slow rounds in a row, `SlowMinorityTest` had 107 ms instead of under 100 with jitter, and a policer got 1.59 times the payload. |
 
-`SendWindow` stays in replication: it chooses what a frame holds, also over TCP.
+[Saturated links](saturated-links.md) later got one congestion control, in the link.
 
 ## Two carriers
 
@@ -57,12 +57,9 @@ The run at 40,000 was not repeated.
 
 ## What remains
 
-- **Saturated links miss their target.** In 10 s at 7.5 Mbit/s, 8,700, 14,400 and 10,400 of 18,700 plans a second were decided. Only the second run had its normal p99 within 8 s afterwards, and 20,500, 900 and 4,400 plans had no verdict
-  when the runs were stopped. Relays and fetches over the full links are the first suspects.
 - **Bursts miss by up to 3 ms.** They followed single losses, which lower the measured run length for 16,384 packets. A simulation of 3 s with bursts alone gave 102 ms against 88.
 - AES-GCM takes 1.5 µs for a packet once C2 has compiled it, and 63 µs under C1, hence `DatagramWarmUp`. A node with one processor never runs C2; its cost was not measured. The JDK's cipher also allocates for each packet.
 - A receiver accepts only the next epoch, so 2²³ unanswered probes, or 80 days of blocked UDP, leave a connection on TCP until it is reopened.
-- A replication frame still has its own CRC. Without those four bytes, a member that rejoins over congested links in `NarrowLinkTest` saw a lag of 1.54 s, above the limit of 1.5 s. That case has no margin, and the cause is open.
 
 ## Independent review
 
@@ -75,6 +72,6 @@ Two runs of three secure regions on three shared cores, each with 33,000 mixed o
 |---|---|
 | UDP blocked on all links in mid-run | about 1 s of 503 answers, then a p99 of 62 ms on TCP |
 | UDP blocked into one region, or out of one link | a p99 of 77 to 90 ms for about 5 s |
-| MTU lowered to 1,300 | verdicts of up to 1.5 s for about 5 s, and a median 15 ms higher for 10 s more; the cause is not known |
+| MTU lowered to 1,300 | verdicts of up to 1.5 s for about 5 s, and a median 15 ms higher for 10 s more; [fixed](saturated-links.md) |
 | 58,765 repeated, altered and truncated datagrams | no node exited |
 | 3% loss in bursts and 5% reordering, with kills, pauses, an empty disk and a restart of all | all nodes recovered |

@@ -1,0 +1,55 @@
+# How does a saturated link keep deciding?
+
+## Problem
+
+With every link capped at 75% of what the busiest region sends, twelve regions decided 46% to 77% of the plans at a p99 above 9 s, although the links together had twice the capacity that the rush needs.
+Two controllers measured the same link: `core/link` by packets, and replication's `SendWindow` by the echoes of frames, several hundred milliseconds later.
+
+## Design
+
+The link is the only owner of that logic. It reports a `LinkState`, and `LinkBacklog` turns that into [limits](../docs/protocol.md#congestion-control). The TCP fallback carries the link's packets, so it needs no second controller.
+
+The roofline for one busy member with demand D, links of capacity C and n peers: it appends x and forwards the rest, so each link carries x + (D - x) / n. With D = 20 and C = 14, x is 13.4 and nothing is refused.
+
+## Steps
+
+The simulation has twelve members at packet level, with the rush's skew (20, 11, 8 ... 2 Mbit/s), and links of 15 Mbit/s with a queue of 50 ms for 3.5 s. Each row adds to those above it, in one seed.
+
+| change | highest watermark lag | p99 of the 5 s | what the trace showed next |
+|---|---|---|---|
+| The link's backlog replaces the window, and a member with a backlog forwards to the fastest peer | 1,910 ms | not measured | Before the sender had noticed anything, the peers found it late. They took its stream over, and asked for relays and fetches: 2.6 times the bytes |
+| The receiver detects the queue itself, and allows for it; a round with little traffic does not lower the capacity | 881 | 1,872 | The busy member took a watermark lead, and so forwarded everything to one peer, which took a lead too. Soon all had 500 ms, which lasts for 12 s: the slow recovery |
+| No lead for a queue; forwarding in turn; no repair packets for drops at a queue | 1,047 | 3,071 | Relays still started while the peers' reports were a one-way delay old |
+| **No relay for a queue below 300 ms** | 287 | 238 | |
+| **The receiver's queue flag starts the pacing** | | 172 | |
+
+My first suspect had been the two controllers. They were slow, but the collapse came from three remedies for a slow *node* (takeover, lead and relay), each of which moves a whole stream onto the next full link.
+
+The receiver sums the rises of the one-way delay from packet to packet, and ignores a rise above 5 ms. A queue grows in small steps, and a pause or a new route in one.
+
+| attempt that failed | why |
+|---|---|
+| Forward to the member with the earliest estimated verdict | All of a member's links are equally full, so appending always looks better. The gain is for the other plans |
+| Forget the capacity 2 s after the last queue | At 60 kB/s with an unlimited queue, the next burst queued for 7 s. The rate now stays within twice the capacity for 20 s |
+| Only multiplicative gains | Links that shared a downlink stayed at 36 and 224 kB/s, and the slow ones lagged by 4 s. An additive 10 kB/s gave 0.4 s |
+
+A segment that omits entries has no watermark, so withholding entries stops a peer's verdicts. Appends therefore stop 150 ms before it.
+
+## Real nodes
+
+Three secure regions at 3,000 operations/s, of which 2,800 are plans; the busiest link sends about 4 Mbit/s. The outside generator retries at once in the next region. Single unchecked runs, without stolen time.
+
+| links | build | decided/s | accepted, p50/p99 | 503 answers | normal after the repair |
+|---|---|---|---|---|---|
+| 1.5 Mbit/s for 15 s | 3060d4cd, on 3 cores | 956 | 632/4,933 | 91,321 | 12 s |
+| 1.5 Mbit/s for 12 s | new, on 11 cores | 2,600 | 319/1,660, and 410 after 4 s | 0 | 2 s |
+| 4 Mbit/s for 8 s | new | 2,804 | 66/81 | 0 | at once |
+
+## A falling MTU
+
+The large packets were lost while small ones arrived, which the link took for congestion, so it fell to its lowest rate. The lost packets then went over TCP, where later datagrams overtook them, and so counted as lost again.
+Now a stall is detected in half the time, all packets follow the oversized ones until those are acknowledged, and a smaller probe's reply resets the rate. `PathValidatorTest.keepsItsRateWhenTheMtuFalls` requires at most 600 ms once, and no delay after 1.5 s.
+
+## Tests that changed
+
+`NarrowLinkTest` keeps its limits, but runs over the real links instead of delayed frames. Its test of forwarding waits 1 s after the load instead of 5 s, because the limit no longer outlasts the congestion by 60 s.

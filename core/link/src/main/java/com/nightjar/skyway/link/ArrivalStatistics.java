@@ -36,6 +36,7 @@ final class ArrivalStatistics {
   private int sampleSize;
   private double runCount;
   private double lostCount;
+  private double squaredLengthSum;
 
   ArrivalStatistics(LinkGroup group) {
     this.group = group;
@@ -54,7 +55,8 @@ final class ArrivalStatistics {
     highestPacketNumber = header.packetNumber;
     highestSentMicros = header.sentMicros;
     highestArrivalMicros = (int) nowMicros;
-    if (skippedCount > 0 && (nowMicros < reorderEndMicros || group.isSocketOverflowing.getAsBoolean())) {
+    if (skippedCount > 0
+        && (nowMicros < reorderEndMicros || group.isSocketOverflowing.getAsBoolean())) {
       // Repair packets would fill the socket sooner, and a lower rate would prolong the backlog.
 
       packetCount += skippedCount;
@@ -63,21 +65,26 @@ final class ArrivalStatistics {
       lossExpiryMicros = nowMicros + LOSS_MEMORY_MICROS;
       runCount++;
       lostCount += skippedCount;
+      squaredLengthSum += skippedCount * skippedCount;
       group.recordLoss(nowMicros);
     }
     if (nowMicros >= lossExpiryMicros) {
       sampleSize = MIN_SAMPLE_SIZE;
       runCount = 0;
       lostCount = 0;
+      squaredLengthSum = 0;
     } else if (++sampleSize == MAX_SAMPLE_SIZE) {
       sampleSize /= 2;
       runCount /= 2;
       lostCount /= 2;
+      squaredLengthSum /= 2;
     }
     return true;
   }
 
-  /** Returns whether the delay has grown packet by packet, unlike that of a new route or a pause. */
+  /**
+   * Returns whether the delay has grown packet by packet, unlike that of a new route or a pause.
+   */
   boolean hasQueue() {
     return queueMicros > MAX_QUEUE_MICROS;
   }
@@ -110,7 +117,8 @@ final class ArrivalStatistics {
                 - Math.max(0, arrivalGapMicros) * QUEUE_DECAY_RATE);
   }
 
+  /** Is the mean of geometrically distributed lengths, but single losses cannot hide long runs. */
   private int getRunLength() {
-    return runCount == 0 ? 0 : (int) Math.round(lostCount / runCount);
+    return runCount == 0 ? 0 : (int) Math.round((squaredLengthSum / lostCount + 1) / 2);
   }
 }

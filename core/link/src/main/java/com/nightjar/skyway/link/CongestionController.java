@@ -154,7 +154,8 @@ final class CongestionController {
             deficitMicros + Math.min(shortfall * arrivalMicros, MAX_ROUND_DEFICIT_MICROS),
             0,
             MAX_DEFICIT_MICROS);
-    boolean isOverloaded = deficitMicros == MAX_DEFICIT_MICROS || (end.hasQueue && queueMicros > 2 * MAX_QUEUE_MICROS);
+    boolean isOverloaded =
+        deficitMicros == MAX_DEFICIT_MICROS || (end.hasQueue && queueMicros > 2 * MAX_QUEUE_MICROS);
     if (isOverloaded || (isCongested && (hasQueue || shortfall > 0))) {
       congestionExpiryMicros = nowMicros + CONGESTION_TIMEOUT_MICROS;
       memoryExpiryMicros = nowMicros + MEMORY_MICROS;
@@ -169,7 +170,10 @@ final class CongestionController {
     double deliveryRate =
         (end.receivedBytes - roundStart.receivedBytes) / Math.max(sendMicros, arrivalMicros);
     boolean isUnderused =
-        isCapacityKnown(nowMicros) && !hasQueue && shortfall <= 0 && deliveryRate < MIN_USED_SHARE * capacity;
+        isCapacityKnown(nowMicros)
+            && !hasQueue
+            && shortfall <= 0
+            && deliveryRate < MIN_USED_SHARE * capacity;
     deliveryRates[cycleIndex] = isUnderused ? capacity : deliveryRate;
     capacity = MIN_BYTES_PER_MICRO;
     for (double rate : deliveryRates) {

@@ -190,12 +190,14 @@ public final class Link {
     boolean hasOldGap = receiveBuffer.hasGap() && nowMicros - gaplessMicros > MAX_REPAIR_MICROS;
     boolean isInboundDelayed =
         isPeerCongested
-            || ((hasOldGap || arrivals.hasQueue()) && nowMicros - arrivalMicros < PING_INTERVAL_MICROS);
+            || ((hasOldGap || arrivals.hasQueue())
+                && nowMicros - arrivalMicros < PING_INTERVAL_MICROS);
     double capacity = congestion.getCapacity(nowMicros);
     long backlogMicros =
         congestion.isCongested()
             ? congestion.getQueueMicros()
-                + (long) (sendBuffer.countWaitingBytes(CARRIER_BYTES + PacketHeader.BYTES) / capacity)
+                + (long)
+                    (sendBuffer.countWaitingBytes(CARRIER_BYTES + PacketHeader.BYTES) / capacity)
             : 0;
     return new LinkState(congestion.isCongested(), capacity, backlogMicros, isInboundDelayed);
   }

@@ -66,7 +66,13 @@ final class PacketHeader {
     output.putInt(sequence).put((byte) windowSize).put((byte) repairIndex);
     output.putInt(echoedPacketNumber).putInt(echoedSentMicros).putInt(echoedArrivalMicros);
     output.putInt(receivedPacketCount).putInt(receivedBytes);
-    output.putInt(expectedSequence).put((byte) ((hasGap ? GAP_FLAG : 0) | (isCongested ? CONGESTION_FLAG : 0) | (hasQueue ? QUEUE_FLAG : 0)));
+    output
+        .putInt(expectedSequence)
+        .put(
+            (byte)
+                ((hasGap ? GAP_FLAG : 0)
+                    | (isCongested ? CONGESTION_FLAG : 0)
+                    | (hasQueue ? QUEUE_FLAG : 0)));
     output.put((byte) lossRunsPerMille).put((byte) lossRunLength);
   }
 

@@ -54,8 +54,11 @@ final class SendBuffer {
   /** Returns the size of the unsent and the lost symbols, each with {@code headerBytes}. */
   long countWaitingBytes(int headerBytes) {
     long byteCount = unsentBytes + (queuedEnd - sentEnd) * (headerBytes + Symbol.PREFIX_BYTES);
-    for (long sequence = Math.max(lostStart, acknowledgedEnd); sequence < retransmittedEnd; sequence++) {
-      byteCount += sentMicros[getIndex(sequence)] == LOST ? headerBytes + getSymbol(sequence).length : 0;
+    for (long sequence = Math.max(lostStart, acknowledgedEnd);
+        sequence < retransmittedEnd;
+        sequence++) {
+      byteCount +=
+          sentMicros[getIndex(sequence)] == LOST ? headerBytes + getSymbol(sequence).length : 0;
     }
     return byteCount;
   }

@@ -97,7 +97,8 @@ final class AppendPolicy {
 
   /**
    * An entry takes all of its member's links, and a forwarded plan only one. The peers take turns,
-   * because the capacity of their links is unknown until it is exceeded. Returns -1 if none has any.
+   * because the capacity of their links is unknown until it is exceeded. Returns -1 if none has
+   * any.
    */
   private int selectNextForwardTarget() {
     for (int count = 0; count < member.memberCount && health.hasMajority(); count++) {

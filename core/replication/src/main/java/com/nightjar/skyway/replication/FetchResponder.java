@@ -62,8 +62,7 @@ final class FetchResponder {
       int maxBytes = Math.min(backlog.getFetchBytes(), CHUNK_BYTES);
       if (maxBytes > 0) {
         sendLiveFrame(
-            peer,
-            codec.encodeFrame(createChunk(peer, new Response(request, 1), maxBytes)));
+            peer, codec.encodeFrame(createChunk(peer, new Response(request, 1), maxBytes)));
       }
       return;
     }

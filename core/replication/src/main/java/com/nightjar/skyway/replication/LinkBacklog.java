@@ -79,7 +79,9 @@ final class LinkBacklog {
   }
 
   int getFetchBytes() {
-    return (int) Math.min(getFreeBytes(MAX_FETCH_MICROS), MAX_APPEND_MICROS * state.bytesPerMicro() - addedBytes);
+    return (int)
+        Math.min(
+            getFreeBytes(MAX_FETCH_MICROS), MAX_APPEND_MICROS * state.bytesPerMicro() - addedBytes);
   }
 
   /** Returns the shortest gap between two frames. */
@@ -88,6 +90,7 @@ final class LinkBacklog {
   }
 
   private int getFreeBytes(long limitMicros) {
-    return (int) Math.max(0, (limitMicros - state.backlogMicros()) * getBytesPerMicro() - addedBytes);
+    return (int)
+        Math.max(0, (limitMicros - state.backlogMicros()) * getBytesPerMicro() - addedBytes);
   }
 }

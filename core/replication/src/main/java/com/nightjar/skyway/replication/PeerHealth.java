@@ -51,7 +51,8 @@ final class PeerHealth {
         lowLagMask = MemberMasks.addMember(lowLagMask, link.peer);
       }
       if (link.peer != member.memberIndex
-          && (latenessMicros > getFenceTimeoutMicros() + getCongestionAllowanceMicros(link) || !link.getReport().isVoting())) {
+          && (latenessMicros > getFenceTimeoutMicros() + getCongestionAllowanceMicros(link)
+              || !link.getReport().isVoting())) {
         silentMask = MemberMasks.addMember(silentMask, link.peer);
       }
       if (link.getReport().isVoting()) {

@@ -1,6 +1,5 @@
 package com.nightjar.skyway.replication;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static com.nightjar.skyway.replication.SimulatedGroup.SECOND_MICROS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -12,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each member tries to append 500 KB a second, which is more than its links carry. */
 class NarrowLinkTest {

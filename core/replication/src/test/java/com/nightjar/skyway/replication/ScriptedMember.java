@@ -1,8 +1,8 @@
 package com.nightjar.skyway.replication;
 
-import com.nightjar.skyway.link.LinkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nightjar.skyway.link.LinkState;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,13 +1,13 @@
 package com.nightjar.skyway.replication;
 
-import java.util.List;
-import java.util.stream.Stream;
-import com.nightjar.skyway.link.LinkState;
-import java.util.HashMap;
-import java.util.Map;
 import com.nightjar.skyway.link.Link;
 import com.nightjar.skyway.link.LinkGroup;
+import com.nightjar.skyway.link.LinkState;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Carries a group's live frames packet by packet over production {@link Link}s. Packets stay in
@@ -85,14 +85,17 @@ final class SimulatedConnections {
   private boolean canConnect(int from, int to) {
     SimulatedNetwork network = group.network;
     return !network.isBlocked[from][to]
-        && network.queueBytes(network.bottleneckIndex.applyAsInt(from, to), 0) < STALL_TIMEOUT_MICROS / 2;
+        && network.queueBytes(network.bottleneckIndex.applyAsInt(from, to), 0)
+            < STALL_TIMEOUT_MICROS / 2;
   }
 
   private void openLink(int from, int to) {
     isClosed[from][to] = false;
     links[from][to] =
         new Link(
-            linkGroups.get(from), (_, packet) -> sendPacket(from, to, packet), group.getNowMicros());
+            linkGroups.get(from),
+            (_, packet) -> sendPacket(from, to, packet),
+            group.getNowMicros());
   }
 
   private void sendPacket(int from, int to, ByteBuffer packet) {

@@ -1,8 +1,8 @@
 package com.nightjar.skyway.simulator;
 
-import com.nightjar.skyway.link.LinkState;
 import com.nightjar.skyway.link.Link;
 import com.nightjar.skyway.link.LinkGroup;
+import com.nightjar.skyway.link.LinkState;
 import com.nightjar.skyway.replica.MessageCategory;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -96,7 +96,9 @@ final class SimulatedLinks {
 
   LinkState getLinkState(int sender, int receiver) {
     End end = endsByDirection.get(new Direction(sender, receiver));
-    return end == null || !end.isOpen() ? LinkState.UNCONGESTED : end.link.getState(loop.getNowMicros());
+    return end == null || !end.isOpen()
+        ? LinkState.UNCONGESTED
+        : end.link.getState(loop.getNowMicros());
   }
 
   /** Returns false if no link can carry the message. */

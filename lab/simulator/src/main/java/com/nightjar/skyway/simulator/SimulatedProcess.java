@@ -1,7 +1,7 @@
 package com.nightjar.skyway.simulator;
 
-import com.nightjar.skyway.link.LinkState;
 import com.nightjar.skyway.engine.Engines;
+import com.nightjar.skyway.link.LinkState;
 import com.nightjar.skyway.replica.MessageCategory;
 import com.nightjar.skyway.replica.NodeStatus;
 import com.nightjar.skyway.replica.ReplicaConfig;

@@ -1,7 +1,7 @@
 package com.nightjar.skyway.server.transport;
 
-import com.nightjar.skyway.link.LinkState;
 import com.nightjar.skyway.link.Link;
+import com.nightjar.skyway.link.LinkState;
 import com.nightjar.skyway.link.PathValidator;
 import com.nightjar.skyway.replica.MessageCategory;
 import io.netty.handler.codec.CorruptedFrameException;

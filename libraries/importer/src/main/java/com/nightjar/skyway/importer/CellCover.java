@@ -1,5 +1,7 @@
 package com.nightjar.skyway.importer;
 
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.RequestException;
@@ -39,6 +41,14 @@ final class CellCover {
   private static final double TOLERANCE_METERS = 0.5;
 
   private static final double MAX_PROJECTED_LATITUDE = 89;
+
+  private static final int CACHE_INDEX_BITS = 15;
+
+  private record CellBoundary(long cell, List<LatLng> vertices) {}
+
+  /** Flights share hubs and routes, and H3's boundaries were a third of a conversion's time. */
+  private static final AtomicReferenceArray<@Nullable CellBoundary> RECENT_BOUNDARIES =
+      new AtomicReferenceArray<>(1 << CACHE_INDEX_BITS);
 
   private final int resolution;
   private final double edgeMeters;
@@ -151,8 +161,18 @@ final class CellCover {
         maxCellCount, resolution);
   }
 
+  private static List<LatLng> getBoundary(long cell) {
+    int index = (int) ((cell * 0x9e37_79b9_7f4a_7c15L) >>> (Long.SIZE - CACHE_INDEX_BITS));
+    CellBoundary boundary = RECENT_BOUNDARIES.get(index);
+    if (boundary == null || boundary.cell() != cell) {
+      boundary = new CellBoundary(cell, Cells.H3.cellToBoundary(cell));
+      RECENT_BOUNDARIES.set(index, boundary);
+    }
+    return boundary.vertices();
+  }
+
   private static Shape createCellShape(long cell, double referenceLongitude) {
-    List<LatLng> boundary = Cells.H3.cellToBoundary(cell);
+    List<LatLng> boundary = getBoundary(cell);
     Coordinate[] ring = new Coordinate[boundary.size() + 1];
     double marginMeters = 0;
     double previousLongitude = referenceLongitude;

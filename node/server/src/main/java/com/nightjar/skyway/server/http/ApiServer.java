@@ -152,7 +152,10 @@ public final class ApiServer implements AutoCloseable {
     services
         .admission()
         .startControl(() -> {
-          NodeLoad load = probe.measureLoad();
+          NodeLoad measured = probe.measureLoad();
+          // A task that waits for the next poll is not queued behind other work.
+          long pollMicros = TimeUnit.NANOSECONDS.toMicros(eventLoops.getPollIntervalNanos());
+          NodeLoad load = new NodeLoad(Math.max(0, measured.delayMicros() - pollMicros), 0, measured.utilization());
           // A batch of verdicts ends the interval early, which aligns the polls with the
           // protocol's.
           eventLoops.setSchedule(

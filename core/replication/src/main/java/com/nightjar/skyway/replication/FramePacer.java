@@ -55,7 +55,7 @@ final class FramePacer {
   /** Returns the time between two frames to {@code peer} while entries for it wait. */
   long getEntryIntervalMicros(int peer) {
     return Math.min(
-        member.pollIntervalMicros + getSlackMicros(peer) * 2 / 3,
+        member.pollIntervalMicros + getSlackMicros(peer) - getRequestedVoteDelayMicros(peer),
         getBusyIntervalMicros(peer));
   }
 
@@ -81,9 +81,9 @@ final class FramePacer {
     return Math.min(delayMicros, member.deferralMicros / 2);
   }
 
-  /** See {@link LinkReport#voteDelayMicros}. A sync costs more than a frame, so it gets more. */
+  /** See {@link LinkReport#voteDelayMicros}. */
   long getRequestedVoteDelayMicros(int peer) {
-    return (getSlackMicros(peer) + 2 * toleranceMicros) / 3;
+    return getSlackMicros(peer) / 3;
   }
 
   /** See {@link LinkReport#frameIntervalMicros}. */

@@ -8,7 +8,7 @@ import java.util.List;
  * with slack use larger batches. See journal/frame-pacing.md.
  *
  * @param frameMicros the time between two polls for frames, which divides the flush interval
- * @param commitMicros the time between two batches of the member's own commits and requests
+ * @param commitMicros the time between two batches of the member's own commits
  */
 public record PollIntervals(long frameMicros, long commitMicros) {
   /** The intervals of a member that has not started. */
@@ -23,9 +23,6 @@ public record PollIntervals(long frameMicros, long commitMicros) {
 
   /** From a slack of this many flush intervals on, commits wait for the flush. */
   private static final int BATCHING_SLACK_FACTOR = 3;
-
-  /** From this many on, they wait for every second flush. */
-  private static final int DOUBLE_BATCHING_SLACK_FACTOR = 5;
 
   /** A peer's round trip to its quorum, and to this member. */
   record PeerDelays(long quorumRoundTripMicros, long roundTripMicros) {}
@@ -59,9 +56,6 @@ public record PollIntervals(long frameMicros, long commitMicros) {
               pollCount, countPolls(flushIntervalMicros, MAX_VOTER_POLL_COUNT, voteSlackMicros));
     }
     long frameMicros = Math.ceilDiv(flushIntervalMicros, pollCount);
-    if (slackMicros >= DOUBLE_BATCHING_SLACK_FACTOR * flushIntervalMicros) {
-      return new PollIntervals(frameMicros, 2 * flushIntervalMicros);
-    }
     boolean hasSlack = slackMicros >= BATCHING_SLACK_FACTOR * flushIntervalMicros;
     return new PollIntervals(frameMicros, hasSlack ? flushIntervalMicros : frameMicros);
   }

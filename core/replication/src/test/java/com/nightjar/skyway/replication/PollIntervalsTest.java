@@ -16,10 +16,8 @@ final class PollIntervalsTest {
   @Test
   void criticalVoterPollsFramesOftenButBatchesItsOwnCommits() {
     assertThat(computeIntervals(66_000, new PeerDelays(85_000, 85_000)))
-        .isEqualTo(new PollIntervals(1_000, 6_000));
+        .isEqualTo(new PollIntervals(1_000, 3_000));
     assertThat(computeIntervals(66_000, new PeerDelays(85_000, 60_000)))
-        .isEqualTo(new PollIntervals(3_000, 6_000));
-    assertThat(computeIntervals(71_000, new PeerDelays(85_000, 60_000)))
         .isEqualTo(new PollIntervals(3_000, 3_000));
   }
 

@@ -23,8 +23,7 @@ import java.util.List;
  * Passes each partition its own entries and all watermarks. A partition's step costs more than
  * several plans do, so events are posted as late as the requests that may wait for them allow: at
  * once for an entry of this node's stream, at the next flush for another request, and otherwise
- * every {@link #IDLE_INTERVAL_MICROS}. A node with much slack posts all of them together, at every
- * second flush.
+ * every {@link #IDLE_INTERVAL_MICROS}.
  */
 final class EventPublisher implements ReplicationListener<EventPublisher.EntryHandle> {
   /** How often a partition gets events that no request waits for. */
@@ -81,13 +80,10 @@ final class EventPublisher implements ReplicationListener<EventPublisher.EntryHa
   private final long[] watermarks;
   private final IntervalTimer idleTimer = new IntervalTimer(IDLE_INTERVAL_MICROS);
 
-  private final long flushIntervalMicros;
-  private int skippedFlushCount;
   private long lastEntryId;
 
   EventPublisher(ReplicaConfig config, NodeEnvironment environment, StatusRegistry registry) {
     shardMap = config.shardMap();
-    flushIntervalMicros = config.flushIntervalMicros();
     generationId = config.generation().id();
     nodeIndex = config.nodeIndex();
     ownStream = config.getRegion();
@@ -102,18 +98,11 @@ final class EventPublisher implements ReplicationListener<EventPublisher.EntryHa
   }
 
   void publishEvents(boolean isFlush) {
-    long batchMicros = registry.getReport().replication().pollIntervals().commitMicros();
-    boolean isLongBatch = isFlush && batchMicros > flushIntervalMicros;
-    if (isLongBatch && ++skippedFlushCount * flushIntervalMicros < batchMicros) {
-      return;
-    }
-    skippedFlushCount = isLongBatch ? 0 : skippedFlushCount;
     long lowestWatermark = Long.MAX_VALUE;
     for (long watermark : watermarks) {
       lowestWatermark = Math.min(lowestWatermark, watermark);
     }
-    boolean isIdlePostDue =
-        isLongBatch || (isFlush && idleTimer.pollExpiry(environment.getMonotonicMicros()));
+    boolean isIdlePostDue = isFlush && idleTimer.pollExpiry(environment.getMonotonicMicros());
     for (EventQueue queue : queues) {
 
       if (queue.isUrgent

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class ApiEventLoop extends SingleThreadIoEventLoop {
   private static final long TASK_TIMEOUT_NANOS = 10_000_000;
 
-  /** Loops without input for this long after a poll interval share no thread. */
+  /** Loops without input for this long share no thread. */
   private static final long IDLE_TIMEOUT_NANOS = 8_000_000;
 
   private static final int MIN_BUSY_POLL_COUNT = 8;
@@ -101,7 +101,7 @@ final class ApiEventLoop extends SingleThreadIoEventLoop {
     }
     waitForPoll();
     int readyCount = pollLoops();
-    boolean isIdle = isIdleAt(lastPollNanos);
+    boolean isIdle = lastPollNanos - lastInputNanos > IDLE_TIMEOUT_NANOS;
     if (!releaseLoops(isIdle) && readyCount == 0) {
       group.finishPoll();
       selector.mayBlock = true;
@@ -110,14 +110,13 @@ final class ApiEventLoop extends SingleThreadIoEventLoop {
     }
     if (readyCount > 0) {
       long nowNanos = System.nanoTime();
-      busyPollCount = isIdleAt(nowNanos) ? 0 : Math.min(busyPollCount + 1, MIN_BUSY_POLL_COUNT);
+      busyPollCount =
+          nowNanos - lastInputNanos > IDLE_TIMEOUT_NANOS
+              ? 0
+              : Math.min(busyPollCount + 1, MIN_BUSY_POLL_COUNT);
       lastInputNanos = nowNanos;
     }
     return readyCount;
-  }
-
-  private boolean isIdleAt(long nowNanos) {
-    return nowNanos - lastInputNanos > IDLE_TIMEOUT_NANOS + group.getPollIntervalNanos();
   }
 
   private void waitForPoll() {

@@ -152,10 +152,7 @@ public final class ApiServer implements AutoCloseable {
     services
         .admission()
         .startControl(() -> {
-          NodeLoad measured = probe.measureLoad();
-          // A task that waits for the next poll is not queued behind other work.
-          long pollMicros = TimeUnit.NANOSECONDS.toMicros(eventLoops.getPollIntervalNanos());
-          NodeLoad load = new NodeLoad(Math.max(0, measured.delayMicros() - pollMicros), 0, measured.utilization());
+          NodeLoad load = probe.measureLoad();
           // A batch of verdicts ends the interval early, which aligns the polls with the
           // protocol's.
           eventLoops.setSchedule(

@@ -198,7 +198,7 @@ final class StepScheduler {
     return Math.ceilDiv(stepNanos + TIMER_INTERVAL_NANOS, TIMER_GRID_NANOS) * TIMER_GRID_NANOS;
   }
 
-  boolean hasWaitingTask() {
+  private boolean hasWaitingTask() {
     for (TaskState state : tasks) {
       if (state.isWaiting()) {
         return true;

@@ -1,6 +1,5 @@
 package com.nightjar.skyway.server.runtime;
 
-import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.GenerationStatus;
 import com.nightjar.skyway.replica.IntervalTimer;
 import com.nightjar.skyway.replica.MessageCategory;
@@ -37,14 +36,9 @@ final class WorkerThreads implements WorkerTask.StepListener {
   private volatile NodeStatus status;
   private volatile String stallDescription = "";
   private volatile Runnable apiWakeup = () -> {};
-  private final long flushIntervalMicros;
-
-  /** Whether answers should wake the API once no task waits. It polls for them in any case. */
-  private volatile boolean isApiWakeupDue;
 
   WorkerThreads(ReplicaConfig config, LoadedReplica replica, FailureLatch failure) {
     registry = replica.registry();
-    flushIntervalMicros = config.flushIntervalMicros();
     selector = new WorkerSelector(config);
     status = registry.createNodeStatus();
     for (int index = 0; index < replica.workers().size(); index++) {
@@ -139,13 +133,7 @@ final class WorkerThreads implements WorkerTask.StepListener {
    * it.
    */
   boolean offerRequest(WorkerMessage.ClientRequest request) {
-    boolean isQueued = tasks.get(selector.selectWorker(request)).offerRequest(request);
-    // Another query is usually one of several steps of a call, which must not take a poll each.
-    if (request instanceof WorkerMessage.RunQuery<?> read
-        && !(read.query() instanceof Query.Occupancy)) {
-      isApiWakeupDue = true;
-    }
-    return isQueued;
+    return tasks.get(selector.selectWorker(request)).offerRequest(request);
   }
 
   /** Wakes threads for the queued work. */
@@ -161,21 +149,13 @@ final class WorkerThreads implements WorkerTask.StepListener {
 
   @Override
   public void onVerdictsSent() {
-    if (getBatchMicros() < flushIntervalMicros) {
-      apiWakeup.run();
-    } else {
-      isApiWakeupDue = true;
-    }
+    apiWakeup.run();
   }
 
   @Override
   public void onStepEnd(WorkerTask task) {
     if (task.equals(networkTask) && statusTimer.pollExpiry(registry.getMonotonicMicros())) {
       status = registry.createNodeStatus();
-    }
-    if (isApiWakeupDue && !task.hasWork() && !decidingScheduler.hasWaitingTask()) {
-      isApiWakeupDue = false;
-      apiWakeup.run();
     }
     (task.equals(tasks.getLast()) ? decidingScheduler : readScheduler).wakeIfNeeded();
   }
@@ -184,10 +164,9 @@ final class WorkerThreads implements WorkerTask.StepListener {
    * A node whose verdicts have slack passes on commits less often, and may queue for longer too.
    */
   private long getMaxWaitNanos() {
-    return TimeUnit.MICROSECONDS.toNanos(getBatchMicros()) * 2 / 3;
-  }
-
-  private long getBatchMicros() {
-    return registry.getReport().replication().pollIntervals().commitMicros();
+    return TimeUnit.MICROSECONDS.toNanos(
+            registry.getReport().replication().pollIntervals().commitMicros())
+        * 2
+        / 3;
   }
 }

@@ -36,6 +36,8 @@ import org.jspecify.annotations.Nullable;
  * may read it, so publishing wakes nobody.
  */
 public final class StatusRegistry {
+  private record StatisticsSum(long version, EngineStatistics engine) {}
+
   /** After a longer outage, a request that must wait is faster at another region. */
   public static final long MAX_SHORT_OUTAGE_MICROS = 500_000;
 
@@ -56,6 +58,8 @@ public final class StatusRegistry {
   private final LongSupplier monotonicClock;
   private final AtomicReferenceArray<PartitionProgress> progress;
   private final AtomicReferenceArray<WorkerStatistics> statistics;
+  private final AtomicLong statisticsVersion = new AtomicLong();
+  private volatile @Nullable StatisticsSum statisticsSum;
   private final AtomicLongArray freedPositions;
   private final AtomicLongArray indexedPositions;
   private final AtomicIntegerArray waitingFlags;
@@ -274,6 +278,7 @@ public final class StatusRegistry {
 
   public void publishStatistics(int worker, WorkerStatistics newStatistics) {
     statistics.set(worker, newStatistics);
+    statisticsVersion.incrementAndGet();
   }
 
   public void publishApiDelay(long delayMicros) {
@@ -459,11 +464,17 @@ public final class StatusRegistry {
 
   /** Returns the sum over the node's partitions. */
   public EngineStatistics getEngineStatistics() {
+    long version = statisticsVersion.get();
+    if (statisticsSum instanceof StatisticsSum known && known.version() == version) {
+      return known.engine();
+    }
     List<EngineStatistics> engines = new ArrayList<>();
     for (int worker = 0; worker < statistics.length(); worker++) {
       engines.addAll(statistics.get(worker).engines());
     }
-    return EngineTotals.sumStatistics(engines);
+    EngineStatistics sum = EngineTotals.sumStatistics(engines);
+    statisticsSum = new StatisticsSum(version, sum);
+    return sum;
   }
 
   /** Builds a report on the whole node. It takes tens of microseconds. */

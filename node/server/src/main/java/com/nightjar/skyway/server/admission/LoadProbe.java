@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /** Measures event loops by submitting a task to each. One thread calls it. */
 public final class LoadProbe {
@@ -15,8 +17,9 @@ public final class LoadProbe {
 
   private final List<LoopProbe> probes = new ArrayList<>();
 
-  public LoadProbe(Iterable<? extends Executor> eventLoops) {
-    eventLoops.forEach(eventLoop -> probes.add(new LoopProbe(eventLoop)));
+  /** A loop for which {@code isIdle} holds has no load, and is not woken. */
+  public <E extends Executor> LoadProbe(List<E> eventLoops, Predicate<E> isIdle) {
+    eventLoops.forEach(loop -> probes.add(new LoopProbe(loop, () -> isIdle.test(loop))));
   }
 
   /** Returns the longest delay and the highest utilization of any loop, and no group delay. */
@@ -32,6 +35,7 @@ public final class LoadProbe {
 
   private static final class LoopProbe {
     private final Executor eventLoop;
+    private final BooleanSupplier isIdle;
     private long sampleNanos = System.nanoTime();
     private long submitNanos = sampleNanos;
     private long previousDelayNanos;
@@ -40,12 +44,18 @@ public final class LoadProbe {
     private volatile boolean isPending;
     private volatile double utilization;
 
-    LoopProbe(Executor eventLoop) {
+    LoopProbe(Executor eventLoop, BooleanSupplier isIdle) {
+      this.isIdle = isIdle;
       this.eventLoop = eventLoop;
     }
 
     /** Returns the shorter wait of the last two tasks, so that one pause does not count. */
     long sampleDelayNanos() {
+      if (!isPending && isIdle.getAsBoolean()) {
+        utilization = 0;
+        previousDelayNanos = 0;
+        return 0;
+      }
       long nowNanos = System.nanoTime();
       long delayNanos;
       if (isPending) {

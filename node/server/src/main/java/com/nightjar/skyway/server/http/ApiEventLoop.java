@@ -21,11 +21,12 @@ final class ApiEventLoop extends SingleThreadIoEventLoop {
   /** Loops without input for this long share no thread. */
   private static final long IDLE_TIMEOUT_NANOS = 8_000_000;
 
+  private static final long MAX_IDLE_NANOS = 1_000_000_000;
   private static final int MIN_BUSY_POLL_COUNT = 8;
 
   /** Blocks only when asked to. */
   private static final class Selector implements SelectStrategy {
-    boolean mayBlock;
+    volatile boolean mayBlock;
 
     @Override
     public int calculateStrategy(IntSupplier selectSupplier, boolean hasTasks) throws Exception {
@@ -45,6 +46,7 @@ final class ApiEventLoop extends SingleThreadIoEventLoop {
   private volatile @Nullable Thread parkedThread;
 
   private volatile long lastInputNanos;
+  private volatile long blockStartNanos;
 
   // These belong to the own thread.
   private long lastPollNanos;
@@ -61,6 +63,15 @@ final class ApiEventLoop extends SingleThreadIoEventLoop {
   public boolean inEventLoop(Thread thread) {
     ApiEventLoop current = driver;
     return current == this ? super.inEventLoop(thread) : thread.equals(current.ownThread);
+  }
+
+  /**
+   * Returns whether the thread waits for input, and has for a while. After a second it returns
+   * false, since the handling of that input may have stalled. Any thread may call it.
+   */
+  boolean isIdle() {
+    long waitNanos = System.nanoTime() - blockStartNanos;
+    return selector.mayBlock && waitNanos > IDLE_TIMEOUT_NANOS && waitNanos < MAX_IDLE_NANOS;
   }
 
   /** Ends the sleep between two polls if tasks wait. Any thread may call it. */
@@ -104,6 +115,7 @@ final class ApiEventLoop extends SingleThreadIoEventLoop {
     boolean isIdle = lastPollNanos - lastInputNanos > IDLE_TIMEOUT_NANOS;
     if (!releaseLoops(isIdle) && readyCount == 0) {
       group.finishPoll();
+      blockStartNanos = System.nanoTime();
       selector.mayBlock = true;
       readyCount = super.runIo();
       selector.mayBlock = false;

@@ -23,6 +23,7 @@ import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -147,7 +148,7 @@ public final class ApiServer implements AutoCloseable {
   }
 
   private void startAdmissionControl() {
-    LoadProbe probe = new LoadProbe(eventLoops);
+    LoadProbe probe = new LoadProbe(List.of(eventLoops.getLoops()), ApiEventLoop::isIdle);
     ThreadCountController threads = new ThreadCountController(eventLoops.executorCount());
     services
         .admission()

@@ -1,5 +1,9 @@
 package com.nightjar.skyway.checker;
 
+import com.nightjar.skyway.model.Status;
+import com.nightjar.skyway.model.Zones;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import com.nightjar.skyway.api.StateAnswer;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.DecidedPlan;
@@ -21,6 +25,9 @@ import java.util.stream.Collectors;
 
 /** Checks every promise that histories and a listing can witness. It uses no engine code. */
 public final class HistoryVerifier {
+  private static final int MIN_SLICE_PLAN_COUNT = 50_000;
+  private static final int SLICES_PER_PROCESSOR = 3;
+
   private final Airspace airspace;
   private final List<DecidedPlan> plans;
   private final List<DecidedPlan> admittedChanges;
@@ -50,12 +57,12 @@ public final class HistoryVerifier {
    */
   public static Findings verifyHistory(
       Airspace airspace, List<HistoryEntry> history, ClusterRecord record, Duration clockSkew) {
-    return verifyHistory(airspace, history, record, clockSkew, new SessionChecker(), _ -> true);
+    return verifyHistory(airspace, history, record, clockSkew, new SessionChecker(), _ -> true, selectSliceCount(record.plans()));
   }
 
   /**
    * {@code sessionChecker} holds the acknowledgements of plans outside {@code record}, which has
-   * the home zones of {@code isListedZone}.
+   * the families that touch a zone of {@code isListedZone}.
    */
   static Findings verifyHistory(
       Airspace airspace,
@@ -63,7 +70,8 @@ public final class HistoryVerifier {
       ClusterRecord record,
       Duration clockSkew,
       SessionChecker sessionChecker,
-      IntPredicate isListedZone) {
+      IntPredicate isListedZone,
+      int sliceCount) {
     HistoryVerifier verifier = new HistoryVerifier(airspace, record, isListedZone);
     // The other checks presume distinct plans in position order.
     if (verifier.indexListing()) {
@@ -71,9 +79,16 @@ public final class HistoryVerifier {
       verifier.checkSubmissions();
       verifier.checkSessions(sessionChecker, clockSkew);
       record.stateByNode().forEach(verifier::checkState);
-      verifier.replayComponents(clockSkew);
+      verifier.replayPlans(clockSkew, sliceCount);
     }
     return verifier.findings;
+  }
+
+  /** More slices than processors need less memory, but replay more plans repeatedly. */
+  static int selectSliceCount(List<DecidedPlan> plans) {
+    int maxCount = SLICES_PER_PROCESSOR * Runtime.getRuntime().availableProcessors();
+    return Math.clamp(
+        plans.size() / MIN_SLICE_PLAN_COUNT, 1, Math.min(maxCount, PeriodSplitter.MAX_SLICE_COUNT));
   }
 
   private boolean indexListing() {
@@ -85,12 +100,24 @@ public final class HistoryVerifier {
       }
       previousPosition = plan.position();
     }
-    findings.addCoverage("listed plans", plans.size());
+    addCoverage("listed plans", _ -> true);
+    addCoverage("conflicts", plan -> plan.verdict().conflict() != null);
+    addCoverage("instance certificates", plan -> plan.evidence().path().hasPassedGuard());
     return findings.getViolations().isEmpty();
   }
 
-  private boolean isMissing(PlanId id) {
-    return !planById.containsKey(id) && isListedZone.test(id.getHomeZone());
+  /** Counts each plan only in the part of its home zone. */
+  private void addCoverage(String name, Predicate<DecidedPlan> isCounted) {
+    findings.addCoverage(
+        name, plans.stream().filter(plan -> isOwn(plan.getId()) && isCounted.test(plan)).count());
+  }
+
+  private boolean isOwn(PlanId id) {
+    return isListedZone.test(id.getHomeZone());
+  }
+
+  private boolean isOwn(HistoryEntry.Read read) {
+    return isListedZone.test(Zones.getCellZone(read.cells().getCell(0)));
   }
 
   private void indexEntry(HistoryEntry entry) {
@@ -103,7 +130,9 @@ public final class HistoryVerifier {
               : "an occupancy read");
     }
     if (entry instanceof HistoryEntry.Submission submission) {
-      submissions.add(submission);
+      if (isOwn(submission.id())) {
+        submissions.add(submission);
+      }
       submissionById.merge(submission.id(), submission, HistoryVerifier::mergeSubmissions);
     } else if (entry instanceof HistoryEntry.Read read && outcome == Outcome.ANSWERED) {
       answeredReads.add(read);
@@ -156,9 +185,7 @@ public final class HistoryVerifier {
     findings.addCoverage(
         "acknowledged plans", submissions.stream().filter(HistoryVerifier::isAcknowledged).count());
     findings.addCoverage("refused plans", refusedIds.size());
-    findings.addCoverage(
-        "listed plans in no history",
-        plans.stream().filter(plan -> !submissionById.containsKey(plan.getId())).count());
+    addCoverage("listed plans in no history", plan -> !submissionById.containsKey(plan.getId()));
   }
 
   static void checkAnswer(
@@ -190,7 +217,9 @@ public final class HistoryVerifier {
         }
       }
     }
-    for (HistoryEntry.Read read : answeredReads) {
+    List<HistoryEntry.Read> ownReads = answeredReads.stream().filter(this::isOwn).toList();
+    findings.addCoverage("occupancy reads", ownReads.size());
+    for (HistoryEntry.Read read : ownReads) {
       if (read.through() < read.exchange().requestSession()) {
         findings.addViolation(
             Violation.STALE_SESSION,
@@ -239,7 +268,7 @@ public final class HistoryVerifier {
     return List.copyOf(lowestById.values());
   }
 
-  static StateSummary summarizePlan(DecidedPlan plan) {
+  private static StateSummary summarizePlan(DecidedPlan plan) {
     return StateSummary.EMPTY.addPlan(
         plan, PlanCodec.decodeHeader(plan.plan().content()).replaces());
   }
@@ -265,27 +294,35 @@ public final class HistoryVerifier {
     }
   }
 
-  private void replayComponents(Duration clockSkew) {
-    List<Runnable> checks =
-        ComponentSplitter.splitComponents(airspace, plans, answeredReads).parallelStream()
-            .flatMap(component -> listChecks(component, clockSkew).stream())
-            .toList();
-    // A parallel stream would give adjacent checks, such as all the largest, to one thread.
-    checks.stream().map(CompletableFuture::runAsync).toList().forEach(CompletableFuture::join);
-  }
-
-  /** Real-time order also holds between periods, so its check takes the whole component. */
-  private List<Runnable> listChecks(ComponentSplitter.Component component, Duration clockSkew) {
+  private void replayPlans(Duration clockSkew, int sliceCount) {
+    Set<PlanId> confirmedQuarantines = ConcurrentHashMap.newKeySet();
     List<Runnable> checks = new ArrayList<>();
+    // Real-time order also holds between slots, so its check takes all periods.
     checks.add(() ->
         new RealTimeChecker(airspace, planById, submissionById, clockSkew, findings)
-            .checkPlans(component.plans()));
-    for (ComponentSplitter.Component period : PeriodSplitter.splitPeriods(airspace, component)) {
+            .checkPlans(plans));
+    for (Slice slice :
+        PeriodSplitter.splitPeriods(airspace, isListedZone, plans, answeredReads, sliceCount)) {
       checks.add(() ->
-          new RuleChecker(airspace, this::isMissing, salvagedIntervals, findings)
-              .checkComponent(period, admittedChanges));
+          confirmedQuarantines.addAll(
+              new RuleChecker(airspace, slice, planById::containsKey, salvagedIntervals, findings)
+                  .checkSlice(admittedChanges)));
     }
-    return checks;
+    checks.parallelStream().forEach(Runnable::run);
+    plans.stream()
+        .filter(plan -> plan.verdict().status() == Status.QUARANTINED)
+        .filter(plan -> !confirmedQuarantines.contains(plan.getId()) && hasOwnNetworks(plan))
+        .forEach(plan ->
+            findings.addViolation(
+                Violation.WRONG_VERDICT,
+                "plan %s is quarantined, but no component is over the limit"
+                    .formatted(plan.getId())));
+  }
+
+  /** The networks of a quarantined plan belong to one part, and sort after the cells' zones. */
+  private boolean hasOwnNetworks(DecidedPlan plan) {
+    int[] zones = Zones.listPlanZones(plan.getId(), plan.plan().decodePlan(), List.of(), airspace);
+    return isListedZone.test(zones[zones.length - 1]);
   }
 
   static boolean isAcknowledged(HistoryEntry.Submission submission) {

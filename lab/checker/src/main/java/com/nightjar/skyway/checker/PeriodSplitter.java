@@ -1,80 +1,107 @@
 package com.nightjar.skyway.checker;
 
-import com.nightjar.skyway.checker.ComponentSplitter.Component;
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.Plan;
-import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Rule;
 import com.nightjar.skyway.model.Window;
 import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.TimeUnit;
-import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.agrona.collections.Long2LongHashMap;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Splits a component into periods of booked time that no plan, target or read connects. Every rule
- * concerns one slot, so periods are replayed in parallel too.
- */
+/** Splits plans and reads into slices by booked time, which are replayed in parallel. */
 final class PeriodSplitter {
-  private final Airspace airspace;
-  private final Map<PlanId, Integer> hourById = new HashMap<>();
+  /** The first and last slot that concern a plan or a read. */
+  private record SlotRange(long first, long last) {
+    static final SlotRange NONE = new SlotRange(Long.MAX_VALUE, Long.MIN_VALUE);
 
-  /** Bit h is set if the Unix hours h and h + 1 are in one period. */
-  private final BitSet joinedHours = new BitSet();
+    static SlotRange of(Window window, Airspace airspace) {
+      return new SlotRange(airspace.getStartSlot(window), airspace.getEndSlot(window) - 1);
+    }
 
-  private PeriodSplitter(Airspace airspace) {
-    this.airspace = airspace;
+    /** Returns a bit for each range of {@code bounds} that this one overlaps. */
+    long computeMask(long[] bounds) {
+      long mask = 0;
+      for (int index = 0; index + 1 < bounds.length; index++) {
+        mask |= first < bounds[index + 1] && last >= bounds[index] ? 1L << index : 0;
+      }
+      return mask;
+    }
   }
 
-  static List<Component> splitPeriods(Airspace airspace, Component component) {
-    PeriodSplitter splitter = new PeriodSplitter(airspace);
-    component.plans().forEach(splitter::addPlan);
-    component.reads().forEach(read -> splitter.addWindow(read.window()));
-    Map<Integer, Component> periodByLastHour = new HashMap<>();
-    IntFunction<Component> periodOfHour =
-        hour ->
-            periodByLastHour.computeIfAbsent(
-                splitter.joinedHours.nextClearBit(hour),
-                _ -> new Component(new ArrayList<>(), new ArrayList<>()));
-    for (DecidedPlan plan : component.plans()) {
-      periodOfHour
-          .apply(splitter.hourById.getOrDefault(ComponentSplitter.getAnchor(plan), 0))
-          .plans()
-          .add(plan);
-    }
-    for (var read : component.reads()) {
-      periodOfHour.apply(splitter.addWindow(read.window())).reads().add(read);
-    }
-    return List.copyOf(periodByLastHour.values());
-  }
+  static final int MAX_SLICE_COUNT = Long.SIZE;
 
-  /** A target with a higher position is inactive, like an unknown one, so it connects nothing. */
-  private void addPlan(DecidedPlan listed) {
-    Plan plan = listed.plan().decodePlan();
-    Window window = plan.findEnclosingWindow();
-    Integer hour = window == null ? null : addWindow(window);
-    for (PlanId target : plan.replaces()) {
-      Integer targetHour = hourById.get(target);
-      if (targetHour != null) {
-        hour = hour == null ? targetHour : hour;
-        joinedHours.set(Math.min(hour, targetHour), Math.max(hour, targetHour));
+  private PeriodSplitter() {}
+
+  static List<Slice> splitPeriods(
+      Airspace airspace,
+      IntPredicate isOwnZone,
+      List<DecidedPlan> plans,
+      List<HistoryEntry.Read> reads,
+      int sliceCount) {
+    PlanFamilies families = new PlanFamilies();
+    RangeSplitter splitter = new RangeSplitter();
+    List<SlotRange> ranges =
+        plans.parallelStream()
+            .map(listed -> {
+              Plan plan = listed.plan().decodePlan();
+              families.addPlan(listed.getId(), plan.replaces());
+              return findSlots(plan, listed.verdict().conflict(), airspace);
+            })
+            .toList();
+    ranges.stream()
+        .filter(range -> !range.equals(SlotRange.NONE))
+        .forEach(range -> splitter.addPlan(range.first()));
+    long[] bounds = splitter.computeBounds(sliceCount);
+
+    Long2LongHashMap maskByFamily = new Long2LongHashMap(0);
+    for (int index = 0; index < plans.size(); index++) {
+      long mask = ranges.get(index).computeMask(bounds);
+      if (mask != 0) {
+        long family = families.findFamily(plans.get(index).getId());
+        maskByFamily.put(family, maskByFamily.get(family) | mask);
       }
     }
-    hourById.put(listed.getId(), hour == null ? 0 : hour);
+    List<Slice> slices =
+        IntStream.range(0, sliceCount)
+            .mapToObj(index ->
+                new Slice(
+                    isOwnZone,
+                    bounds[index],
+                    bounds[index + 1],
+                    new ArrayList<>(),
+                    new ArrayList<>()))
+            .toList();
+    for (DecidedPlan plan : plans) {
+      selectSlices(slices, maskByFamily.get(families.findFamily(plan.getId())))
+          .forEach(slice -> slice.plans().add(plan));
+    }
+    for (HistoryEntry.Read read : reads) {
+      selectSlices(slices, SlotRange.of(read.window(), airspace).computeMask(bounds))
+          .forEach(slice -> slice.reads().add(read));
+    }
+    return slices;
   }
 
-  /** Joins the hours of the slots of {@code window}, and returns the first. */
-  private int addWindow(Window window) {
-    int firstHour = getHour(airspace.getStartSlot(window));
-    joinedHours.set(firstHour, getHour(airspace.getEndSlot(window)));
-    return firstHour;
+  /** What concerns no slot belongs to the first slice. */
+  private static List<Slice> selectSlices(List<Slice> slices, long mask) {
+    return IntStream.range(0, slices.size())
+        .filter(index -> mask == 0 ? index == 0 : (mask >>> index & 1) != 0)
+        .mapToObj(slices::get)
+        .toList();
   }
 
-  private int getHour(long slot) {
-    return Math.clamp(
-        TimeUnit.SECONDS.toHours(airspace.getSlotStartSeconds(slot)), 0, Integer.MAX_VALUE);
+  private static SlotRange findSlots(
+      Plan plan, @Nullable Conflict conflict, Airspace airspace) {
+    if (conflict != null && conflict.rule() != Rule.TARGET_INACTIVE) {
+      return new SlotRange(conflict.slot(), conflict.slot());
+    }
+    return plan.findEnclosingWindow() instanceof Window window
+        ? SlotRange.of(window, airspace)
+        : SlotRange.NONE;
   }
 }

@@ -1,5 +1,8 @@
 package com.nightjar.skyway.checker;
 
+import com.nightjar.skyway.model.Rule;
+import com.nightjar.skyway.model.Zones;
+import java.util.stream.Collectors;
 import com.nightjar.skyway.analysis.CertificateChecker;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Conflict;
@@ -22,50 +25,55 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Replays one component, and checks its ids, verdicts, conflicts, certificates and reads. */
+/** Replays one slice, and checks its ids, verdicts, conflicts, certificates and reads. */
 final class RuleChecker {
   private final Airspace airspace;
-  private final Predicate<PlanId> isMissing;
+  private final Slice slice;
+  private final Predicate<PlanId> isListed;
   private final List<PositionInterval> salvagedIntervals;
   private final Findings findings;
   private final SerialRule rule;
   private final CertificateChecker certificateChecker;
+  private final Set<PlanId> confirmedQuarantines = new HashSet<>();
 
   RuleChecker(
       Airspace airspace,
-      Predicate<PlanId> isMissing,
+      Slice slice,
+      Predicate<PlanId> isListed,
       List<PositionInterval> salvagedIntervals,
       Findings findings) {
     this.salvagedIntervals = salvagedIntervals;
-    this.isMissing = isMissing;
+    this.slice = slice;
+    this.isListed = isListed;
     this.airspace = airspace;
     this.findings = findings;
     rule = new SerialRule(airspace);
     certificateChecker = new CertificateChecker(rule);
   }
 
-  /** An admitted change concerns every component, and must be admitted in each. */
-  void checkComponent(ComponentSplitter.Component component, List<DecidedPlan> admittedChanges) {
+  /**
+   * Returns the quarantined plans whose verdict this slice confirms or must assume. An admitted
+   * change concerns every slice, and must be admitted in each.
+   */
+  Set<PlanId> checkSlice(List<DecidedPlan> admittedChanges) {
     Stream.concat(
-            component.plans().stream().filter(plan -> !plan.isAdmittedChange()),
+            slice.plans().stream().filter(plan -> !plan.isAdmittedChange() && isJudged(plan)),
             admittedChanges.stream())
         .sorted(Comparator.comparingLong(DecidedPlan::position))
         .forEachOrdered(listed -> checkPlan(listed, listed.plan().decodePlan()));
     for (PositionInterval interval : salvagedIntervals) {
       ActiveSetChecker.checkActivePlans(
-          airspace, component.plans(), admittedChanges, interval.through(), findings);
+          airspace, slice.plans(), admittedChanges, interval.through(), findings);
     }
-    component.reads().forEach(this::checkRead);
-    recordCoverage(component.plans(), component.reads().size());
+    slice.reads().forEach(this::checkRead);
+    return confirmedQuarantines;
   }
 
-  private void recordCoverage(List<DecidedPlan> plans, int readCount) {
-    findings.addCoverage("occupancy reads", readCount);
-    findings.addCoverage(
-        "conflicts", plans.stream().filter(plan -> plan.verdict().conflict() != null).count());
-    findings.addCoverage(
-        "instance certificates",
-        plans.stream().filter(plan -> plan.evidence().path().hasPassedGuard()).count());
+  private boolean isJudged(DecidedPlan listed) {
+    Conflict conflict = listed.verdict().conflict();
+    return conflict == null
+        || conflict.rule() == Rule.TARGET_INACTIVE
+        || slice.containsLocation(Slice.getZone(conflict), conflict.slot());
   }
 
   private void checkPlan(DecidedPlan listed, Plan plan) {
@@ -79,7 +87,9 @@ final class RuleChecker {
     }
     Conflict conflict = listed.verdict().conflict();
     for (PlanId dependency : conflict == null ? plan.replaces() : conflict.core()) {
-      if (isMissing.test(dependency)) {
+      // A member of a core that another part lists is not at the conflict's location.
+      if (!isListed.test(dependency)
+          && (conflict == null || slice.isOwnZone().test(dependency.getHomeZone()))) {
         reportDefect(
             Violation.LOST_PLAN,
             listed,
@@ -92,17 +102,26 @@ final class RuleChecker {
         conflict == null ? null : findConflictDefect(plan, listed.position(), conflict);
     String certificateDefect =
         certificateChecker.findDefect(plan, listed.position(), listed.evidence());
-    Verdict expected = rule.applyPlan(listed.getId(), plan, listed.position());
-    if (expected.status() != listed.verdict().status()) {
+    Status status = listed.verdict().status();
+    Verdict expected =
+        status == Status.ADMITTED
+            ? rule.applyPlan(listed.getId(), plan, listed.position())
+            : rule.checkPlan(plan, listed.position() - 1);
+    if (status == Status.QUARANTINED && expected.status() != Status.ADMITTED) {
+      confirmedQuarantines.add(listed.getId());
+    }
+    // The component that is over the limit may be in another slice.
+    if (expected.status() != status
+        && (status != Status.QUARANTINED || expected.status() == Status.EXCLUDED)) {
       reportDefect(
           Violation.WRONG_VERDICT,
           listed,
-          "it is %s, expected %s".formatted(listed.verdict().status().getApiName(), expected));
+          "it is %s, expected %s".formatted(status.getApiName(), expected));
     } else if (conflictDefect != null) {
       reportDefect(Violation.INVALID_CONFLICT, listed, conflictDefect);
     } else if (certificateDefect != null) {
       reportDefect(Violation.INVALID_CERTIFICATE, listed, certificateDefect);
-    } else if (expected.status() == Status.ADMITTED
+    } else if (status == Status.ADMITTED
         && listed.evidence().path() == Evidence.Path.INADMISSIBLE) {
       reportDefect(
           Violation.INVALID_CERTIFICATE, listed, "it is admitted, but its path is INADMISSIBLE");
@@ -112,6 +131,8 @@ final class RuleChecker {
   private void assumeVerdict(DecidedPlan listed, Plan plan) {
     if (listed.verdict().status() == Status.ADMITTED) {
       rule.assumeAdmitted(listed.getId(), plan, listed.position());
+    } else if (listed.verdict().status() == Status.QUARANTINED) {
+      confirmedQuarantines.add(listed.getId());
     }
   }
 
@@ -127,9 +148,15 @@ final class RuleChecker {
 
   private void checkRead(HistoryEntry.Read read) {
     Set<OccupancyEntry> expected =
-        new HashSet<>(rule.readOccupancy(read.cells(), read.window(), read.through()));
-    Set<OccupancyEntry> actual = new HashSet<>(read.entries());
-    if (!actual.equals(expected) || actual.size() != read.entries().size()) {
+        rule.readOccupancy(read.cells(), read.window(), read.through()).stream()
+            .filter(this::isInSlice)
+            .collect(Collectors.toSet());
+    List<OccupancyEntry> entries =
+        read.entries().stream()
+            .filter(entry -> isInSlice(entry) || !isRequested(entry, read))
+            .toList();
+    Set<OccupancyEntry> actual = new HashSet<>(entries);
+    if (!actual.equals(expected) || actual.size() != entries.size()) {
       findings.addViolation(
           Violation.WRONG_OCCUPANCY,
           "a read through %s with %d entries lacks %s and wrongly has %s"
@@ -139,6 +166,16 @@ final class RuleChecker {
                   expected.stream().filter(entry -> !actual.contains(entry)).limit(2).toList(),
                   actual.stream().filter(entry -> !expected.contains(entry)).limit(2).toList()));
     }
+  }
+
+  private boolean isInSlice(OccupancyEntry entry) {
+    return slice.containsLocation(Zones.getCellZone(entry.cell()), entry.slot());
+  }
+
+  private boolean isRequested(OccupancyEntry entry, HistoryEntry.Read read) {
+    return read.cells().contains(entry.cell())
+        && entry.slot() >= airspace.getStartSlot(read.window())
+        && entry.slot() < airspace.getEndSlot(read.window());
   }
 
   private void reportDefect(Violation violation, DecidedPlan plan, String defect) {

@@ -111,7 +111,7 @@ final class HistoryVerifierTest {
   void partsCoverEveryPlanOnce() {
     assertThat(verifyParts())
         .map(part -> part.getCoverage().get("listed plans"))
-        .containsExactly(4L, 2L, 1L);
+        .containsExactlyInAnyOrder(4L, 2L, 1L);
   }
 
   @Test
@@ -133,38 +133,10 @@ final class HistoryVerifierTest {
     }
 
     assertThat(
-            PeriodSplitter.splitPeriods(
-                AIRSPACE, new ComponentSplitter.Component(listing, List.of())))
+PeriodSplitter.splitPeriods(AIRSPACE, _ -> true, listing, List.of(), 3))
         .map(period -> period.plans().size())
-        .containsExactlyInAnyOrder(8, 1);
+        .containsExactly(8, 2, 1);
     assertViolations();
-  }
-
-  @Test
-  void passesDenseConflictsSplitIntoComponents() {
-    GeneratedWorkload workload =
-        new GeneratedWorkload(new WorkloadConfig(Profile.CONFLICTS, 1000, 3, 1));
-    Airspace airspace = new Airspace(workload.getAirspace());
-    SerialRule wholeRule = new SerialRule(airspace);
-    List<DecidedPlan> plans = new ArrayList<>();
-    workload
-        .streamPlans(0)
-        .map(plan -> PlanCodec.encodePlan(plan, airspace))
-        .forEach(plan ->
-            plans.add(
-                new DecidedPlan(
-                    plan,
-                    plans.size() + 1,
-                    wholeRule.applyPlan(plan, plans.size() + 1),
-                    new Evidence(Evidence.Path.RESIDUE, 0, 0))));
-
-    assertThat(ComponentSplitter.splitComponents(airspace, plans, List.of()))
-        .hasSizeGreaterThan(20);
-    assertThat(
-            HistoryVerifier.verifyHistory(
-                    airspace, List.of(), new ClusterRecord(plans, Map.of()), Duration.ZERO)
-                .getViolations())
-        .isEmpty();
   }
 
   @ParameterizedTest
@@ -528,7 +500,7 @@ final class HistoryVerifierTest {
         .containsExactlyInAnyOrder(expected);
   }
 
-  /** The three cities are three components, and so three parts. */
+  /** The three cities are three parts. */
   private List<Findings> verifyParts() {
     return IntStream.range(0, 3)
         .mapToObj(index ->

@@ -11,13 +11,31 @@
 |---|---|
 | 8 hours of booked time, with the neighbours' plans as context | Built earlier, and last present in 9dbb4a07. It balances well. But real-time order holds between plans on one cell in any slot, so no slice can check it. |
 | A shard, beside its store | Not built. A shard's store lacks some targets of its plans, so the serial rule would need a second, partial form. That would repeat the engine's own reasoning in its checker. |
-| **A component of zones that no plan, target or read connects** | Chosen. A component is a complete small run, so the existing checks apply unchanged. |
+| **A component of zones that no plan, target or read connects** | Chosen first, and last present in 0ec98965. A component is a complete small run, so the existing checks apply unchanged. |
 
 An id contains its plan's home zone. So a union-find over zones needs no state for each plan, and even a lost plan belongs to exactly one part.
 A part reads all input twice: to find the components, and to keep its own. Only sessions cross components, so the first pass also collects which positions each token covers.
 `bench export-listing` writes one shard's plans from a stopped node, which replaces the listing through the API.
 
-## Measurements
+## Slices replace components
+
+The rush now has trunk routes and a national corridor network, which connect nearly all zones and hours. One part then held the whole run, so no large run could be verified.
+
+A verdict can be checked location by location, because the *listed* verdicts determine which plans are active. By induction on the position, if each verdict fits the state that the earlier listed ones give, all are the serial rule's.
+
+| verdict | check |
+|---|---|
+| admitted | No rule fails in any slice that the plan touches. |
+| excluded | The slice of the conflict's location finds that conflict, with a minimal core. |
+| quarantined | No slice excludes it, and one finds a component over the limit. One part has all networks of quarantined plans. |
+
+A part is a range of zones along H3's curve, which suffices for real-time order. It splits again into ranges of slots for its threads. A slice takes whole *families* of plans that replace each other, since a flight whose
+successor is missing would stay active. That needs a union-find over the 11% of plans with targets, and a third pass over the listing.
+
+561,000 plans of the rush took 371 CPU seconds on eight busy cores, two thirds of them in the reference rule. With four parts, the national network's part took as long as the others, because it checked all cells of its
+long flights again. The rule now ignores the cells outside its slice. `SlicedVerificationTest` changes single verdicts in four profiles, and expects parts and slices to find each.
+
+## Measurements with components
 
 Machines of 8 cores, with heaps of 27 GB. Each row holds several runs of the rush, which book different days.
 

@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** The effects of one plan, by slot. Overlapping reservations count once. */
 public final class Footprint {
@@ -42,17 +43,18 @@ public final class Footprint {
   private final List<Interval<CorridorClause>> clauses = new ArrayList<>();
 
   public Footprint(Plan plan, Airspace airspace) {
-    this(plan, airspace, /* includesCells= */ true);
+    this(plan, airspace, _ -> true);
   }
 
-  private Footprint(Plan plan, Airspace airspace, boolean includesCells) {
+  /** Creates a footprint whose {@link #getLayerMasks} has only the included locations. */
+  public Footprint(Plan plan, Airspace airspace, Predicate<CellSlot> isIncluded) {
     this.plan = plan;
     this.airspace = airspace;
     ReservedTriples.visitTriples(
         plan.reservations(),
         airspace,
         triple -> {
-          addTriple(triple, includesCells);
+          addTriple(triple, isIncluded);
           return true;
         });
     for (Constraint constraint : plan.constraints()) {
@@ -69,7 +71,7 @@ public final class Footprint {
 
   /** Returns a footprint without {@link #getLayerMasks}, which the corridor rule does not need. */
   public static Footprint createWithoutCells(Plan plan, Airspace airspace) {
-    return new Footprint(plan, airspace, /* includesCells= */ false);
+    return new Footprint(plan, airspace, _ -> false);
   }
 
   /** Returns what a cap adds to the capacity or noise rule in a cell and slot that it covers. */
@@ -186,12 +188,10 @@ public final class Footprint {
     return new CorridorDemand(slotClauses, reservedCorridors.getOrDefault(location, new BitSet()));
   }
 
-  private void addTriple(ReservedTriples.Triple triple, boolean includesCells) {
-    if (includesCells) {
-      layerMasks.merge(
-          new CellSlot(triple.slot(), triple.cell()),
-          1L << triple.layer(),
-          (first, second) -> first | second);
+  private void addTriple(ReservedTriples.Triple triple, Predicate<CellSlot> isIncluded) {
+    CellSlot location = new CellSlot(triple.slot(), triple.cell());
+    if (isIncluded.test(location)) {
+      layerMasks.merge(location, 1L << triple.layer(), (first, second) -> first | second);
     }
     for (Airspace.CorridorIndex corridor : airspace.listCorridors(triple.cell())) {
       reservedCorridors

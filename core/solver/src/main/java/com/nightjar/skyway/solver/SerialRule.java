@@ -47,6 +47,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SerialRule {
   private final Airspace airspace;
+  private final Predicate<Footprint.CellSlot> isIncluded;
   private final List<AdmittedPlan> plans = new ArrayList<>();
   private final Map<PlanId, AdmittedPlan> planById = new HashMap<>();
   private final SerialCellRules cellRules;
@@ -56,6 +57,12 @@ public final class SerialRule {
   private @Nullable AirspaceRules rules;
 
   public SerialRule(Airspace airspace) {
+    this(airspace, _ -> true);
+  }
+
+  /** Creates a rule whose cell rules ignore the reservations outside the included locations. */
+  public SerialRule(Airspace airspace, Predicate<Footprint.CellSlot> isIncluded) {
+    this.isIncluded = isIncluded;
     this.airspace = airspace;
 
     cellRules = new SerialCellRules(this::getRules, plans);
@@ -76,7 +83,7 @@ public final class SerialRule {
     if (planById.containsKey(id)) {
       throw new IllegalArgumentException("plan %s is already admitted".formatted(id));
     }
-    Footprint footprint = new Footprint(plan, airspace);
+    Footprint footprint = createFootprint(plan);
     Verdict verdict = checkFootprint(footprint, lastPosition, position);
     lastPosition = position;
     if (verdict.status() == Status.ADMITTED) {
@@ -101,7 +108,7 @@ public final class SerialRule {
   /** Applies the next plan as admitted without judging it. Its targets may be unknown. */
   public void assumeAdmitted(PlanId id, Plan plan, long position) {
     lastPosition = position;
-    addPlan(id, new Footprint(plan, airspace), position);
+    addPlan(id, createFootprint(plan), position);
   }
 
   /** Returns the verdict that {@code plan} would get next, with the canonical conflict. */
@@ -114,8 +121,7 @@ public final class SerialRule {
    * released no reservation or constraint.
    */
   public Verdict checkPlan(Plan plan, long frontier) {
-    return checkFootprint(
-        new Footprint(plan, airspace), frontier, Math.max(frontier, lastPosition) + 1);
+    return checkFootprint(createFootprint(plan), frontier, Math.max(frontier, lastPosition) + 1);
   }
 
   /**
@@ -126,7 +132,7 @@ public final class SerialRule {
     Predicate<AdmittedPlan> isCounted = selectPlans(plan, frontier);
 
     long peakUnits = 0;
-    for (var entry : new Footprint(plan, airspace).getLayerMasks().entrySet()) {
+    for (var entry : createFootprint(plan).getLayerMasks().entrySet()) {
       for (long mask = entry.getValue(); mask != 0; mask &= mask - 1) {
         int layer = Long.numberOfTrailingZeros(mask);
         Conflict location =
@@ -143,8 +149,7 @@ public final class SerialRule {
    * long)}.
    */
   public List<GuardMeasurement> listTightestFigures(Plan plan, long frontier) {
-    return cellRules.listTightestFigures(
-        new Footprint(plan, airspace), selectPlans(plan, frontier));
+    return cellRules.listTightestFigures(createFootprint(plan), selectPlans(plan, frontier));
   }
 
   public Airspace getAirspace() {
@@ -196,7 +201,7 @@ public final class SerialRule {
         return "core member %s is inactive, replaced by the plan or repeated".formatted(member);
       }
     }
-    Footprint footprint = new Footprint(plan, airspace);
+    Footprint footprint = createFootprint(plan);
     if (!isViolated(footprint, conflict, other -> core.contains(other.id))) {
       return "rule %s holds for the plan and its core".formatted(conflict.rule().getApiName());
     }
@@ -241,6 +246,10 @@ public final class SerialRule {
       }
     }
     return entries;
+  }
+
+  private Footprint createFootprint(Plan plan) {
+    return new Footprint(plan, airspace, isIncluded);
   }
 
   private void addPlan(PlanId id, Footprint footprint, long position) {

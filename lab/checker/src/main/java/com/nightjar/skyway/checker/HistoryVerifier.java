@@ -1,9 +1,5 @@
 package com.nightjar.skyway.checker;
 
-import com.nightjar.skyway.model.Status;
-import com.nightjar.skyway.model.Zones;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
 import com.nightjar.skyway.api.StateAnswer;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.DecidedPlan;
@@ -12,6 +8,8 @@ import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PositionInterval;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.StateSummary;
+import com.nightjar.skyway.model.Status;
+import com.nightjar.skyway.model.Zones;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,8 +17,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Checks every promise that histories and a listing can witness. It uses no engine code. */
@@ -57,7 +56,14 @@ public final class HistoryVerifier {
    */
   public static Findings verifyHistory(
       Airspace airspace, List<HistoryEntry> history, ClusterRecord record, Duration clockSkew) {
-    return verifyHistory(airspace, history, record, clockSkew, new SessionChecker(), _ -> true, selectSliceCount(record.plans()));
+    return verifyHistory(
+        airspace,
+        history,
+        record,
+        clockSkew,
+        new SessionChecker(),
+        _ -> true,
+        selectSliceCount(record.plans()));
   }
 
   /**

@@ -1,19 +1,15 @@
 package com.nightjar.skyway.checker;
 
-import com.nightjar.skyway.model.Conflict;
-import com.nightjar.skyway.model.Plan;
-import com.nightjar.skyway.model.Rule;
-import com.nightjar.skyway.model.Status;
-import com.nightjar.skyway.model.Zones;
-import java.util.NavigableSet;
-import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.stream.IntStream;
-import org.agrona.collections.LongHashSet;
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PositionInterval;
+import com.nightjar.skyway.model.Rule;
 import com.nightjar.skyway.model.StateSummary;
+import com.nightjar.skyway.model.Status;
+import com.nightjar.skyway.model.Zones;
 import com.nightjar.skyway.workload.Part;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,16 +17,20 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.agrona.collections.LongHashSet;
 
 /**
- * Verifies one part of a run that is too large for one machine. A part is a range of zones. It reads
- * the input several times, and keeps only what its {@linkplain Slice slices} need. If all parts pass
- * on the same input, so would {@link HistoryVerifier} on the whole.
+ * Verifies one part of a run that is too large for one machine. A part is a range of zones. It
+ * reads the input several times, and keeps only what its {@linkplain Slice slices} need. If all
+ * parts pass on the same input, so would {@link HistoryVerifier} on the whole.
  */
 public final class PartVerifier {
   private final Airspace airspace;
@@ -150,7 +150,9 @@ public final class PartVerifier {
 
   private void indexPlan(DecidedPlan plan) {
     Plan content = plan.plan().decodePlan();
-    families.addPlan(plan.getId(), content.replaces());
+    if (!content.replaces().isEmpty()) {
+      families.addPlan(plan.getId(), content.replaces());
+    }
     int homeZone = plan.getId().getHomeZone();
     streamZones(plan, content)
         .filter(zone -> zone == homeZone || Zones.isNetworkZone(zone))

@@ -95,8 +95,7 @@ final class PeriodSplitter {
         .toList();
   }
 
-  private static SlotRange findSlots(
-      Plan plan, @Nullable Conflict conflict, Airspace airspace) {
+  private static SlotRange findSlots(Plan plan, @Nullable Conflict conflict, Airspace airspace) {
     if (conflict != null && conflict.rule() != Rule.TARGET_INACTIVE) {
       return new SlotRange(conflict.slot(), conflict.slot());
     }

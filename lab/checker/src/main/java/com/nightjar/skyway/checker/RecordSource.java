@@ -3,12 +3,16 @@ package com.nightjar.skyway.checker;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
 /** Records that can be read repeatedly, and need not fit in memory. */
 @FunctionalInterface
 public interface RecordSource<T> {
+  /** The records of one file that are visited in parallel. */
+  int BATCH_SIZE = 16_384;
+
   /** Passes each record to {@code visitor}, in any order and from any number of threads. */
   void visitRecords(Consumer<T> visitor);
 
@@ -32,7 +36,17 @@ public interface RecordSource<T> {
         files.parallelStream()
             .forEach(file -> {
               try {
-                format.visitRecords(file, visitor);
+                List<T> batch = new ArrayList<>();
+                format.visitRecords(
+                    file,
+                    record -> {
+                      batch.add(record);
+                      if (batch.size() == BATCH_SIZE) {
+                        batch.parallelStream().forEach(visitor);
+                        batch.clear();
+                      }
+                    });
+                batch.forEach(visitor);
               } catch (IOException exception) {
                 throw new UncheckedIOException(exception.getMessage(), exception);
               }

@@ -1,8 +1,5 @@
 package com.nightjar.skyway.checker;
 
-import com.nightjar.skyway.model.Rule;
-import com.nightjar.skyway.model.Zones;
-import java.util.stream.Collectors;
 import com.nightjar.skyway.analysis.CertificateChecker;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Conflict;
@@ -14,14 +11,17 @@ import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PositionInterval;
 import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.Rule;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Verdict;
+import com.nightjar.skyway.model.Zones;
 import com.nightjar.skyway.solver.SerialRule;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +47,11 @@ final class RuleChecker {
     this.isListed = isListed;
     this.airspace = airspace;
     this.findings = findings;
-    rule = new SerialRule(airspace);
+    rule =
+        new SerialRule(
+            airspace,
+            location ->
+                slice.containsLocation(Zones.getCellZone(location.cell()), location.slot()));
     certificateChecker = new CertificateChecker(rule);
   }
 

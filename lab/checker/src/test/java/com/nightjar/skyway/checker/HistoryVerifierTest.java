@@ -25,10 +25,7 @@ import com.nightjar.skyway.model.StateSummary;
 import com.nightjar.skyway.model.Verdict;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.solver.SerialRule;
-import com.nightjar.skyway.workload.GeneratedWorkload;
 import com.nightjar.skyway.workload.Part;
-import com.nightjar.skyway.workload.Profile;
-import com.nightjar.skyway.workload.WorkloadConfig;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -132,8 +129,7 @@ final class HistoryVerifierTest {
           day == 1 ? List.of(listing.get(SECOND).getId()) : List.of());
     }
 
-    assertThat(
-PeriodSplitter.splitPeriods(AIRSPACE, _ -> true, listing, List.of(), 3))
+    assertThat(PeriodSplitter.splitPeriods(AIRSPACE, _ -> true, listing, List.of(), 3))
         .map(period -> period.plans().size())
         .containsExactly(8, 2, 1);
     assertViolations();

@@ -2,18 +2,17 @@ package com.nightjar.skyway.checker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.nightjar.skyway.solver.SerialRule;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.Evidence;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Verdict;
+import com.nightjar.skyway.solver.SerialRule;
 import com.nightjar.skyway.workload.GeneratedWorkload;
 import com.nightjar.skyway.workload.Part;
 import com.nightjar.skyway.workload.Profile;
 import com.nightjar.skyway.workload.WorkloadConfig;
-
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -76,7 +75,9 @@ final class SlicedVerificationTest {
             new SessionChecker(),
             _ -> true,
             SLICE_COUNT);
-    assertThat(sliced.getViolations()).as(sliced.formatReport()).containsExactlyElementsOf(expected);
+    assertThat(sliced.getViolations())
+        .as(sliced.formatReport())
+        .containsExactlyElementsOf(expected);
     List<Findings> parts =
         IntStream.range(0, PART_COUNT)
             .mapToObj(index ->

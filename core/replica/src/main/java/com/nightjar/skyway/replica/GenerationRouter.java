@@ -2,6 +2,7 @@ package com.nightjar.skyway.replica;
 
 import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.replica.status.NodeLoads;
 import com.nightjar.skyway.replication.OperatorStatement;
 import java.util.Objects;
 import java.util.function.BiConsumer;
@@ -92,6 +93,11 @@ public final class GenerationRouter implements ReplicaService {
   @Override
   public NodeLoad measureLoad(NodeLoad apiLoad) {
     return getCurrent().measureLoad(apiLoad);
+  }
+
+  @Override
+  public NodeLoads.OwnLoad getOwnLoad() {
+    return getCurrent().getOwnLoad();
   }
 
   @Override

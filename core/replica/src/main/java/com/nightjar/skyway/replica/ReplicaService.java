@@ -4,6 +4,7 @@ import com.nightjar.skyway.membership.Observation;
 import com.nightjar.skyway.membership.Stage;
 import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.replica.status.NodeLoads;
 import com.nightjar.skyway.replication.OperatorStatement;
 import com.nightjar.skyway.replication.ReplicationStatus;
 import java.util.Map;
@@ -34,6 +35,11 @@ public interface ReplicaService {
   /** Returns the load of the whole node, given that of its API threads. One thread calls it. */
   default NodeLoad measureLoad(NodeLoad apiLoad) {
     return apiLoad;
+  }
+
+  /** Returns this node's persistent delay, and where its requests should go. */
+  default NodeLoads.OwnLoad getOwnLoad() {
+    return NodeLoads.OwnLoad.IDLE;
   }
 
   /** Returns the time by which windows are judged, in Unix microseconds. */

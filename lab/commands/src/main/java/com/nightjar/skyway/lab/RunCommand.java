@@ -114,6 +114,13 @@ final class RunCommand implements Callable<Integer> {
   private int rampSeconds;
 
   @Option(
+      names = "--routing",
+      defaultValue = "steered",
+      description =
+          "steered follows Skyway-Steer, home always sends to the shard's node, and random to any node of the region. Default: ${DEFAULT-VALUE}.")
+  private LoadConfig.Routing routing = LoadConfig.Routing.STEERED;
+
+  @Option(
       names = "--offset-hours",
       defaultValue = "0",
       description =
@@ -152,7 +159,7 @@ final class RunCommand implements Callable<Integer> {
             Duration.ofMillis(operationTimeoutMillis),
             threadCount,
             maxConnectionCount,
-            new LoadConfig.Sending(usesHttp2, batchIntervalMicros, rampSeconds),
+            new LoadConfig.Sending(usesHttp2, batchIntervalMicros, rampSeconds, routing),
             Duration.ofHours(offsetHours),
             historyFile);
     RunStatistics statistics;

@@ -3,15 +3,18 @@ package com.nightjar.skyway.client;
 import com.nightjar.skyway.api.Consistency;
 import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.api.PlanWriter;
+import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.Steering;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.model.Zones;
 import java.net.URI;
+import java.net.http.HttpResponse;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -62,9 +65,21 @@ final class ClusterCaller {
         type);
   }
 
+  /** Ignores the steering, so that one node chooses the delays of concurrent flights. */
   <T> T sendWrite(PlanId id, String target, byte[] body, Class<T> type, long deadlineNanos) {
+    return sendWrite(listHomeEndpoints(id), target, body, type, deadlineNanos);
+  }
+
+  /** Sends to the node of {@code id}, or to one that it names while it is busy. */
+  SubmitAnswer sendSteeredWrite(PlanId id, String target, byte[] body, long deadlineNanos) {
+    return sendWrite(
+        steerEndpoints(listHomeEndpoints(id)), target, body, SubmitAnswer.class, deadlineNanos);
+  }
+
+  private <T> T sendWrite(
+      List<URI> endpoints, String target, byte[] body, Class<T> type, long deadlineNanos) {
     return sendRequest(
-        listHomeEndpoints(id),
+        endpoints,
         new ApiRequest(
             ApiRequest.createTarget(target, "resent", isResending ? "true" : null),
             body,
@@ -101,7 +116,11 @@ final class ClusterCaller {
 
   List<URI> listAreaEndpoints(CellSet cells, Window window) {
     PlanValidator.validateArea(cells, window, layout.getView().airspace());
-    return layout.listZoneEndpoints(Zones.getCellZone(cells.getCell(0)));
+    return steerEndpoints(layout.listZoneEndpoints(Zones.getCellZone(cells.getCell(0))));
+  }
+
+  private List<URI> steerEndpoints(List<URI> endpoints) {
+    return layout.getView().router().steerEndpoints(endpoints, System.nanoTime() / 1000);
   }
 
   private <T> T sendRequest(List<URI> endpoints, ApiRequest request, Class<T> type) {
@@ -110,7 +129,14 @@ final class ClusterCaller {
 
   private <T> T sendRequest(
       List<URI> endpoints, ApiRequest request, Class<T> type, long deadlineNanos) {
-    return RequestSender.parseAnswer(
-        sender.sendRequest(endpoints, request, deadlineNanos).body(), type);
+    HttpResponse<byte[]> response = sender.sendRequest(endpoints, request, deadlineNanos);
+    layout
+        .getView()
+        .router()
+        .recordSteering(
+            RequestSender.getEndpoint(response),
+            response.headers().firstValue(Steering.HEADER_NAME).orElse(null),
+            System.nanoTime() / 1000);
+    return RequestSender.parseAnswer(response.body(), type);
   }
 }

@@ -265,8 +265,7 @@ final class PlanSubmitter implements AutoCloseable {
     // The node acknowledges within the attempt's timeout, even if the verdict is late.
     String target =
         ApiRequest.createTarget(path, "wait_ms", config.attemptTimeout().toMillis() / 2);
-    SubmitAnswer answer =
-        caller.sendWrite(routingId, target, body, SubmitAnswer.class, deadlineNanos);
+    SubmitAnswer answer = caller.sendSteeredWrite(routingId, target, body, deadlineNanos);
     session.advanceToken(answer.session());
     return answer.status() == PlanStatus.PENDING ? pollVerdict(answer, deadlineNanos) : answer;
   }

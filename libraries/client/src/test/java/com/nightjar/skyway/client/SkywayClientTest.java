@@ -92,6 +92,25 @@ class SkywayClientTest {
   }
 
   @Test
+  void followsTheSteeringOfTheHomeNodeUntilTheNamedNodeFails() {
+    cluster.responder =
+        (request, exchange) -> {
+          if (request.node().equals("home-1")) {
+            // These shares of home-0 add up to all requests.
+            exchange.getResponseHeaders().add("Skyway-Steer", "0=50,0=50");
+          }
+          writeAdmission(exchange, 5);
+        };
+    try (SkywayClient client = SkywayClient.connect(cluster.createConfig())) {
+      client.submitPlan(plan);
+      client.submitPlan(plan);
+      cluster.stopNode("home-0");
+      client.submitPlan(plan);
+    }
+    assertThat(listNodes()).containsExactly("home-1", "home-0", "home-1");
+  }
+
+  @Test
   void usesOnlyTheEndpointsWithoutDiscovery() {
     submitPlan(cluster.createConfig().withDiscovery(false));
     assertThat(listNodes()).containsExactly("home-0");

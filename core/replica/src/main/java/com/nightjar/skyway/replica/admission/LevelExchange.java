@@ -11,7 +11,6 @@ import com.nightjar.skyway.replica.peer.Outbox;
 import com.nightjar.skyway.replica.status.MemoryLevels;
 import com.nightjar.skyway.replica.status.StatusRegistry;
 import com.nightjar.skyway.replication.ReplicationStatus;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,9 +42,6 @@ public final class LevelExchange {
   /** The levels other than NORMAL, this node's included. */
   private final Map<Integer, KnownLevel> levelsByNode = new TreeMap<>();
 
-  /** The nodes that have sent to this one, which include all that use it for its shard. */
-  private final BitSet senderNodes = new BitSet();
-
   private long sequence;
   private MemoryLevel announcedOwnLevel = MemoryLevel.NORMAL;
   private MemoryLevel announcedGroupLevel = MemoryLevel.NORMAL;
@@ -63,10 +59,6 @@ public final class LevelExchange {
     this.outbox = outbox;
     this.timeoutMicros = timeoutMicros;
     this.createMessage = createMessage;
-  }
-
-  public void recordSender(int senderNode) {
-    senderNodes.set(senderNode);
   }
 
   public void receiveAnnouncement(LevelAnnouncement announcement) {
@@ -132,7 +124,7 @@ public final class LevelExchange {
     int region = topology.getRegion(node);
     List<ReplicationStatus.StreamStatus> streams = registry.getReport().replication().streams();
     return region == config.getRegion()
-        || senderNodes.get(node)
+        || registry.getLoads().findReport(node) != null
         || (!streams.isEmpty() && !streams.get(region).isOwnerTimely());
   }
 

@@ -23,7 +23,6 @@ import com.nightjar.skyway.replica.message.PartitionRequest;
 import com.nightjar.skyway.replica.message.PeerMessage;
 import com.nightjar.skyway.replica.message.WorkerMessage;
 import com.nightjar.skyway.replica.peer.Outbox;
-import com.nightjar.skyway.replica.peer.PeerProbes;
 import com.nightjar.skyway.replica.peer.ShardDirectory;
 import com.nightjar.skyway.replica.status.StatusRegistry;
 import java.util.stream.Stream;
@@ -32,6 +31,11 @@ import java.util.stream.Stream;
  * Carries one worker's requests to partitions on the same thread, on another, or on another node.
  */
 public final class Coordinator implements PartitionService {
+  /**
+   * A call to another region passes this node's threads too, and avoids only a partition's queue.
+   */
+  private static final long MIN_HANDOFF_DELAY_MICROS = 25_000;
+
   private final int worker;
   private final WorkerLayout layout;
   private final ShardMap shardMap;
@@ -40,7 +44,8 @@ public final class Coordinator implements PartitionService {
   private final NodeEnvironment environment;
   private final PartitionService ownPartitions;
   private final RemoteCalls remoteCalls;
-  private final PeerProbes peerProbes;
+  private final ShardDirectory directory;
+  private final StatusRegistry registry;
   private final DryRunChecker dryRuns;
   private final FilingPipeline filings;
   private final QueryRouter queryRouter;
@@ -60,11 +65,12 @@ public final class Coordinator implements PartitionService {
     layout = registry.getLayout();
     shardMap = config.shardMap();
     remoteCalls = new RemoteCalls(config, worker, registry, directory, outbox);
-    peerProbes = directory.getPeerProbes();
+    this.directory = directory;
+    this.registry = registry;
     airspace = config.airspace();
     resources = new WorkerResources(registry::getMonotonicMicros, environment::reportDefect);
     dryRuns = new DryRunChecker(config, registry, this, resources);
-    filings = new FilingPipeline(config, registry, this, resources);
+    filings = new FilingPipeline(config, registry, new FilingCalls(), resources);
     queryRouter = new QueryRouter(config, registry, this, resources);
   }
 
@@ -168,7 +174,7 @@ public final class Coordinator implements PartitionService {
 
   @Override
   public boolean isReachedOnlyByPeers(int partition) {
-    return peerProbes.isReachedOnlyByPeers(shardMap.getPartitionShard(partition));
+    return directory.getPeerProbes().isReachedOnlyByPeers(shardMap.getPartitionShard(partition));
   }
 
   public void receiveResponse(int senderNode, PeerMessage.Response response) {
@@ -188,5 +194,27 @@ public final class Coordinator implements PartitionService {
   /** Returns the number of requests that wait for other nodes or a later step. */
   public int getWaitingCount() {
     return remoteCalls.getWaitingCount() + resources.tasks().getCount();
+  }
+
+  /** Sends the calls of a filing past a slow node, which may be this one, to another region. */
+  private final class FilingCalls implements PartitionService {
+    @Override
+    public <T> void callPartition(
+        int partition, PartitionRequest<T> request, ResponseHandler<T> handler) {
+      int shard = shardMap.getPartitionShard(partition);
+      int node = directory.chooseFilingNode(shard);
+      if (node == directory.getLocalNode(shard)
+          || (layout.isLocal(partition)
+              && registry.getProgress(partition).queueDelayMicros() < MIN_HANDOFF_DELAY_MICROS)) {
+        Coordinator.this.callPartition(partition, request, handler);
+      } else {
+        remoteCalls.callNode(node, partition, request, handler);
+      }
+    }
+
+    @Override
+    public boolean isReachedOnlyByPeers(int partition) {
+      return Coordinator.this.isReachedOnlyByPeers(partition);
+    }
   }
 }

@@ -89,8 +89,17 @@ final class RemoteCalls {
   }
 
   <T> void callPartition(int partition, PartitionRequest<T> request, ResponseHandler<T> handler) {
+    callNode(
+        directory.chooseNode(config.shardMap().getPartitionShard(partition)),
+        partition,
+        request,
+        handler);
+  }
+
+  /** Like {@link #callPartition}, but the first copy goes to {@code node}. */
+  <T> void callNode(
+      int node, int partition, PartitionRequest<T> request, ResponseHandler<T> handler) {
     int shard = config.shardMap().getPartitionShard(partition);
-    int node = directory.chooseNode(shard);
     if (!directory.isResponsive(node)) {
       handler.onError(
           new RequestException(

@@ -278,7 +278,7 @@ final class VoteTransport {
   private void requestMissingVotes(SharedAttempt shared, boolean isLate) {
     for (int other : shared.partitions) {
       if (other != partition && !shared.votedPartitions.get(other)) {
-        int node = directory.chooseNode(config.shardMap().getPartitionShard(other));
+        int node = directory.chooseVotingNode(config.shardMap().getPartitionShard(other));
         boolean needsRequest =
             node == config.nodeIndex()
                 ? registry.getProgress(other).appendPosition() >= shared.key.position()

@@ -2,6 +2,7 @@ package com.nightjar.skyway.replica.peer;
 
 import com.nightjar.skyway.model.BinaryReader;
 import com.nightjar.skyway.model.MalformedDataException;
+import com.nightjar.skyway.model.Steering;
 import com.nightjar.skyway.replica.ReplicaConfig;
 import com.nightjar.skyway.replica.WorkerLayout;
 import com.nightjar.skyway.replica.message.ConditionalVote;
@@ -10,6 +11,8 @@ import com.nightjar.skyway.replica.message.PartitionMessage;
 import com.nightjar.skyway.replica.message.PeerMessage;
 import com.nightjar.skyway.replica.message.Vote;
 import com.nightjar.skyway.replica.message.WorkerMessage;
+import com.nightjar.skyway.replica.status.LoadReport;
+import com.nightjar.skyway.replica.status.NodeLoads;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,9 +23,11 @@ public final class BatchDispatcher {
   private final ReplicaConfig config;
   private final WorkerLayout layout;
   private final NodeEnvironment environment;
+  private final NodeLoads loads;
 
-  public BatchDispatcher(ReplicaConfig config, NodeEnvironment environment) {
+  public BatchDispatcher(ReplicaConfig config, NodeEnvironment environment, NodeLoads loads) {
     this.config = config;
+    this.loads = loads;
     this.environment = environment;
     layout = new WorkerLayout(config);
   }
@@ -30,7 +35,7 @@ public final class BatchDispatcher {
   /** Posts nothing if it raises {@link MalformedDataException}. */
   public void dispatchBatch(int senderNode, byte[] batch) {
     BinaryReader reader = new BinaryReader(batch);
-    boolean isSenderHealthy = reader.readBoolean();
+    LoadReport report = LoadReport.readFrom(reader, config.topology().nodes().size());
     Map<Integer, List<PeerMessage>> messagesByWorker = new LinkedHashMap<>();
     while (reader.hasRemaining()) {
       PeerMessage message = PeerMessage.CODEC.readMessage(reader);
@@ -38,11 +43,19 @@ public final class BatchDispatcher {
           .computeIfAbsent(findWorker(senderNode, message), _ -> new ArrayList<>())
           .add(message);
     }
+    int shard = config.topology().getShard(senderNode);
+    for (Steering.Share share : report.handoff().shares()) {
+      if (config.topology().getShard(share.node()) != shard) {
+        throw new MalformedDataException(
+            "node %d is not in shard %d".formatted(share.node(), shard));
+      }
+    }
+    loads.recordReport(senderNode, report, environment.getMonotonicMicros());
     messagesByWorker.forEach((worker, messages) -> {
       // A response may be for an earlier process, which had more workers.
       if (worker < layout.getWorkerCount()) {
         environment.postToWorker(
-            worker, new WorkerMessage.PeerBatch(senderNode, isSenderHealthy, messages));
+            worker, new WorkerMessage.PeerBatch(senderNode, report.isHealthy(), messages));
       }
     });
   }

@@ -3,12 +3,15 @@ package com.nightjar.skyway.replica.peer;
 import com.nightjar.skyway.model.BinaryWriter;
 import com.nightjar.skyway.replica.MessageCategory;
 import com.nightjar.skyway.replica.ReplicaConfig;
+import com.nightjar.skyway.replica.WorkerLayout;
 import com.nightjar.skyway.replica.message.MessageBatcher;
 import com.nightjar.skyway.replica.message.NodeEnvironment;
 import com.nightjar.skyway.replica.message.PartitionMessage;
 import com.nightjar.skyway.replica.message.PeerMessage;
 import com.nightjar.skyway.replica.message.SequencerMessage;
 import com.nightjar.skyway.replica.message.WorkerMessage;
+import com.nightjar.skyway.replica.status.LoadReport;
+import com.nightjar.skyway.replica.status.NodeLoads;
 import com.nightjar.skyway.replica.status.StatusRegistry;
 import com.nightjar.skyway.replication.Replicators;
 import java.nio.ByteBuffer;
@@ -92,7 +95,7 @@ public final class Outbox {
   public void sendSnapshotMessage(int node, PeerMessage message) {
     BinaryWriter writer = new BinaryWriter(64);
     PeerMessage.CODEC.writeMessage(message, writer);
-    environment.sendMessage(node, MessageCategory.SNAPSHOT, prependHealth(writer.toByteArray()));
+    environment.sendMessage(node, MessageCategory.SNAPSHOT, prependReport(writer.toByteArray()));
   }
 
   public void flushMessages(long nowMicros) {
@@ -106,8 +109,12 @@ public final class Outbox {
   }
 
   private void sendBatch(int node, byte[] messages) {
-    ByteBuffer batch = prependHealth(messages);
-    if (immediateNodes.get(node)
+    ByteBuffer batch = prependReport(messages);
+    if (node == config.nodeIndex()) {
+      // A call returns here if the node to which this one has handed it off fails.
+      environment.postToWorker(
+          WorkerLayout.NETWORK_WORKER, new WorkerMessage.RelayedBatch(node, batch.array()));
+    } else if (immediateNodes.get(node)
         || messages.length > MAX_RELAY_BYTES
         || config.flushIntervalMicros() < MIN_RELAY_FLUSH_INTERVAL_MICROS) {
       immediateNodes.clear(node);
@@ -117,9 +124,12 @@ public final class Outbox {
     }
   }
 
-  private ByteBuffer prependHealth(byte[] messages) {
-    return ByteBuffer.allocate(1 + messages.length)
-        .put((byte) (registry.isHealthy() ? 1 : 0))
+  private ByteBuffer prependReport(byte[] messages) {
+    NodeLoads.OwnLoad load = registry.getLoads().getOwnLoad();
+    BinaryWriter report = new BinaryWriter(16);
+    new LoadReport(registry.isHealthy(), load.delayMicros(), load.handoff()).writeTo(report);
+    return ByteBuffer.allocate(report.getByteCount() + messages.length)
+        .put(report.getBuffer(), 0, report.getByteCount())
         .put(messages)
         .flip();
   }

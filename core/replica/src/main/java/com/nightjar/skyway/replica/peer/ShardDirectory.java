@@ -1,5 +1,6 @@
 package com.nightjar.skyway.replica.peer;
 
+import com.nightjar.skyway.model.Steering;
 import com.nightjar.skyway.replica.IntervalTimer;
 import com.nightjar.skyway.replica.ReplicaConfig;
 import com.nightjar.skyway.replica.message.PeerMessage;
@@ -133,6 +134,28 @@ public final class ShardDirectory {
         .orElse(bestNode);
   }
 
+  /** Returns the node that takes a plan's calls in place of this region's, or else that one. */
+  public int chooseFilingNode(int shard) {
+    int localNode = getLocalNode(shard);
+    int node = registry.getLoads().getHandoff(localNode).selectNode(localNode, nowMicros);
+    return node != localNode && isConfirmed(node) ? node : localNode;
+  }
+
+  /**
+   * Like {@link #chooseNode(int)}, but prefers a node to which a slow one hands off. The slow node
+   * still pushes its votes, so the earlier of the two counts.
+   */
+  public int chooseVotingNode(int shard) {
+    if (shard != config.getShard()) {
+      for (Steering.Share share : registry.getLoads().getHandoff(getLocalNode(shard)).shares()) {
+        if (isConfirmed(share.node())) {
+          return share.node();
+        }
+      }
+    }
+    return chooseNode(shard);
+  }
+
   /** Returns the message of a plan's refusal by a node for which {@code shard} is unavailable. */
   public static String formatUnavailableMessage(int shard) {
     return "the plan touches shard %d, which is unreachable or has no majority; the plan is not saved"
@@ -234,7 +257,10 @@ public final class ShardDirectory {
   private long getUseTimeoutMicros(int node) {
     int localNode = getLocalNode(config.topology().getShard(node));
     Peer local = peersByNode.get(localNode);
-    return node != localNode && local != null && local.isConfirmed()
+    return node != localNode
+            && local != null
+            && local.isConfirmed()
+            && registry.getLoads().getHandoff(localNode).shares().isEmpty()
         ? IDLE_INTERVAL_MICROS
         : USE_TIMEOUT_MICROS;
   }

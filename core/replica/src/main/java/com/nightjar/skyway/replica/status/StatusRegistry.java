@@ -56,6 +56,7 @@ public final class StatusRegistry {
   private final ReplicaConfig config;
   private final WorkerLayout layout;
   private final LongSupplier monotonicClock;
+  private final NodeLoads loads;
   private final AtomicReferenceArray<PartitionProgress> progress;
   private final AtomicReferenceArray<WorkerStatistics> statistics;
   private final AtomicLong statisticsVersion = new AtomicLong();
@@ -94,6 +95,7 @@ public final class StatusRegistry {
     this.config = config;
     this.monotonicClock = monotonicClock;
     layout = new WorkerLayout(config);
+    loads = new NodeLoads(config.nodeIndex(), config.topology().nodes().size());
     waitingFlags = new AtomicIntegerArray(layout.getPartitionCount());
     indexedPositions = new AtomicLongArray(layout.getPartitionCount());
     freedPositions = new AtomicLongArray(config.shardMap().getPartitionCount());
@@ -116,6 +118,10 @@ public final class StatusRegistry {
 
   public WorkerLayout getLayout() {
     return layout;
+  }
+
+  public NodeLoads getLoads() {
+    return loads;
   }
 
   public long getMonotonicMicros() {

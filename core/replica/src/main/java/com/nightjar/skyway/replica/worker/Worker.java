@@ -14,6 +14,7 @@ import com.nightjar.skyway.replica.WorkerLayout;
 import com.nightjar.skyway.replica.admission.DeferralLimit;
 import com.nightjar.skyway.replica.admission.DelayExchange;
 import com.nightjar.skyway.replica.admission.DiskLimit;
+import com.nightjar.skyway.replica.admission.LoadSpreader;
 import com.nightjar.skyway.replica.admission.MemoryLimit;
 import com.nightjar.skyway.replica.coordinator.CallServer;
 import com.nightjar.skyway.replica.coordinator.Coordinator;
@@ -25,6 +26,7 @@ import com.nightjar.skyway.replica.message.PartitionMessage;
 import com.nightjar.skyway.replica.message.PartitionRequest;
 import com.nightjar.skyway.replica.message.PeerMessage;
 import com.nightjar.skyway.replica.message.Proposal;
+import com.nightjar.skyway.replica.message.StreamEvent;
 import com.nightjar.skyway.replica.message.WorkerMessage;
 import com.nightjar.skyway.replica.partition.EngineFactory;
 import com.nightjar.skyway.replica.partition.Partition;
@@ -86,10 +88,16 @@ public final class Worker {
   /** Present on {@link WorkerLayout#NETWORK_WORKER} only. */
   private final @Nullable DelayExchange delays;
 
+  /** Present on {@link WorkerLayout#NETWORK_WORKER} only. */
+  private final @Nullable LoadSpreader spreader;
+
   private final PredecessorGateway gateway;
 
   /** Present on the read worker of a successor only. */
   private final @Nullable PredecessorFollower follower;
+
+  /** The posting time of this step's oldest entry, or {@link Long#MAX_VALUE}. */
+  private long oldestEntryMicros = Long.MAX_VALUE;
 
   /**
    * Creates worker {@code index} of the registry's layout. {@code getStore} maps a partition to its
@@ -107,7 +115,7 @@ public final class Worker {
     this.registry = registry;
     outbox = new Outbox(config, environment, registry);
     directory = new ShardDirectory(config, index, registry, outbox);
-    dispatcher = new BatchDispatcher(config, environment);
+    dispatcher = new BatchDispatcher(config, environment, registry.getLoads());
     coordinator =
         new Coordinator(
             config, index, environment, registry, directory, outbox, this::startRequest);
@@ -119,6 +127,8 @@ public final class Worker {
         index == WorkerLayout.NETWORK_WORKER ? new DeferralLimit(config, registry, outbox) : null;
     delays =
         index == WorkerLayout.NETWORK_WORKER ? new DelayExchange(config, registry, outbox) : null;
+    spreader =
+        index == WorkerLayout.NETWORK_WORKER ? new LoadSpreader(config, registry, outbox) : null;
     gateway =
         new PredecessorGateway(
             config.generation(), environment, registry.getLayout().getReadWorker(), outbox);
@@ -170,9 +180,7 @@ public final class Worker {
    * Passes on a batch from another node. Only {@link WorkerLayout#NETWORK_WORKER} gets this call.
    */
   public void receiveBatch(int senderNode, byte[] batch) {
-    Objects.requireNonNull(memory).getExchange().recordSender(senderNode);
-    Objects.requireNonNull(disk).getExchange().recordSender(senderNode);
-    Objects.requireNonNull(deferrals).getExchange().recordSender(senderNode);
+
     try {
       dispatcher.dispatchBatch(senderNode, batch);
     } catch (MalformedDataException _) {
@@ -183,8 +191,7 @@ public final class Worker {
   public void handleMessage(WorkerMessage message) {
     switch (message) {
       case WorkerMessage.SubmitPlan request -> coordinator.submitPlan(request);
-      case WorkerMessage.StreamEvents batch ->
-          getPartition(batch.partition()).receiveEvents(batch.events(), batch.postedMicros());
+      case WorkerMessage.StreamEvents batch -> receiveEvents(batch);
       case WorkerMessage.RunQuery<?> request -> coordinator.runQuery(request);
       case WorkerMessage.RelayedBatch(int senderNode, byte[] batch) ->
           receiveBatch(senderNode, batch);
@@ -240,7 +247,14 @@ public final class Worker {
     if (delays != null && delayTimer.pollExpiry(nowMicros)) {
       delays.exchangeDelays(nowMicros);
     }
+    if (spreader != null) {
+      spreader.runTimers(nowMicros);
+    }
     outbox.flushMessages(nowMicros);
+    if (oldestEntryMicros != Long.MAX_VALUE) {
+      registry.getLoads().getMeter().recordStepDelay(nowMicros - oldestEntryMicros);
+      oldestEntryMicros = Long.MAX_VALUE;
+    }
   }
 
   /** Returns whether another step should follow although no message has arrived. */
@@ -260,6 +274,15 @@ public final class Worker {
   /** Returns whether a partition of the node refuses plans because too many are not applied. */
   public boolean isBacklogFull() {
     return registry.hasPartition(PartitionProgress::isBacklogFull);
+  }
+
+  private void receiveEvents(WorkerMessage.StreamEvents batch) {
+    // Watermarks alone do not wake the thread, so their wait shows no load.
+    if (batch.postedMicros() < oldestEntryMicros
+        && batch.events().stream().anyMatch(StreamEvent.EntrySeen.class::isInstance)) {
+      oldestEntryMicros = batch.postedMicros();
+    }
+    getPartition(batch.partition()).receiveEvents(batch.events(), batch.postedMicros());
   }
 
   private void handlePeerMessage(int senderNode, PeerMessage message) {

@@ -29,6 +29,7 @@ import com.nightjar.skyway.replica.message.PeerMessage;
 import com.nightjar.skyway.replica.message.SequencerMessage;
 import com.nightjar.skyway.replica.message.WorkerMessage;
 import com.nightjar.skyway.replica.peer.Outbox;
+import com.nightjar.skyway.replica.status.LoadReport;
 import com.nightjar.skyway.replica.status.StatusRegistry;
 import com.nightjar.skyway.replication.RecoveryConfig;
 import java.nio.ByteBuffer;
@@ -92,8 +93,7 @@ final class CallServerTest implements NodeEnvironment, PartitionService {
 
     assertThat(sentBatch.length).isBetween(1, MessageCategory.MAX_MESSAGE_BYTES);
     BinaryReader batch = new BinaryReader(sentBatch);
-    // A batch starts with the sender's health.
-    batch.readBoolean();
+    LoadReport.readFrom(batch, config.topology().nodes().size());
     return new BinaryReader(((PeerMessage.Response) PeerMessage.CODEC.readMessage(batch)).body());
   }
 

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.bench.load;
 
+import com.nightjar.skyway.model.Steering;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
@@ -149,6 +150,7 @@ final class ConnectionPool implements NodeTransport {
       } else {
         var _ = context.close();
       }
+      finished.setSteeringHeader(response.headers().get(Steering.HEADER_NAME));
       finished.completeAttempt(response.status().code(), ByteBufUtil.getBytes(response.content()));
     }
 

@@ -16,12 +16,16 @@ final class HttpAttempt {
   /** Receives an HTTP status or one of the two codes above, and the body or a description. */
   @FunctionalInterface
   interface Listener {
-    void onComplete(int status, byte[] body);
+    void onComplete(int status, byte[] body, @Nullable CharSequence steeringHeader);
   }
 
   private final AttemptTimeouts timeouts;
   final PostRequest request;
   private final Listener listener;
+
+  /** The response's {@code Skyway-Steer} header. */
+  private @Nullable CharSequence steeringHeader;
+
   private @Nullable Runnable cancellation;
   private boolean isComplete;
 
@@ -41,6 +45,10 @@ final class HttpAttempt {
     timeouts.startTimer(this);
   }
 
+  void setSteeringHeader(@Nullable CharSequence header) {
+    steeringHeader = header;
+  }
+
   boolean isSent() {
     return cancellation != null;
   }
@@ -55,7 +63,7 @@ final class HttpAttempt {
   void completeAttempt(int status, byte[] body) {
     if (!isComplete) {
       isComplete = true;
-      listener.onComplete(status, body);
+      listener.onComplete(status, body, steeringHeader);
     }
   }
 

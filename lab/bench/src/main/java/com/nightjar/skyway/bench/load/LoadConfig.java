@@ -29,6 +29,16 @@ public record LoadConfig(
   public static final int DEFAULT_OPERATION_TIMEOUT_MILLIS = 30_000;
   public static final int DEFAULT_MAX_CONNECTION_COUNT = 16_000;
 
+  /** The node of a request's first attempt. */
+  public enum Routing {
+    /** That of its shard, or one that this node's {@code Skyway-Steer} header names. */
+    STEERED,
+    /** That of its shard. */
+    HOME,
+    /** A random node of the region, as behind a load balancer. */
+    RANDOM
+  }
+
   /**
    * How requests share connections and packets.
    *
@@ -37,10 +47,16 @@ public record LoadConfig(
    * @param rampSeconds the operations of this many first seconds take twice as long, at a rate that
    *     rises from zero
    */
-  public record Sending(boolean usesHttp2, int batchIntervalMicros, int rampSeconds) {
+  public record Sending(
+      boolean usesHttp2, int batchIntervalMicros, int rampSeconds, Routing routing) {
     public static final int DEFAULT_BATCH_INTERVAL_MICROS = 200;
     public static final int MAX_BATCH_INTERVAL_MICROS = 10_000;
     public static final Sending DEFAULT = new Sending(false, DEFAULT_BATCH_INTERVAL_MICROS, 0);
+
+    /** Creates the settings of clients that route as the Java client does. */
+    public Sending(boolean usesHttp2, int batchIntervalMicros, int rampSeconds) {
+      this(usesHttp2, batchIntervalMicros, rampSeconds, Routing.STEERED);
+    }
 
     /** Checks the range. */
     public Sending {

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.bench.load;
 
+import com.nightjar.skyway.model.Steering;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -180,6 +181,7 @@ final class MultiplexedConnection implements NodeTransport {
       Exchange exchange = exchangeByStream.get(streamId);
       if (exchange != null) {
         exchange.status = Integer.parseInt(headers.status().toString());
+        exchange.attempt.setSteeringHeader(headers.get(Steering.HEADER_NAME));
         if (isEndOfStream) {
           completeExchange(streamId);
         }

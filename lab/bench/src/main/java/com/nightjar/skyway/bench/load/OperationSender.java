@@ -14,6 +14,7 @@ import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Status;
+import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.model.Verdict;
 import com.nightjar.skyway.model.Zones;
 import com.nightjar.skyway.workload.Operation;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +51,7 @@ final class OperationSender {
   private long acknowledgedSession;
   private boolean mayBeSaved;
   private int retryCount;
+  private boolean isSteered;
   private @Nullable String failure;
 
   OperationSender(RunContext context, Worker worker, ScheduledOperation scheduled) {
@@ -119,7 +122,31 @@ final class OperationSender {
   }
 
   private void sendAttempt() {
-    int node = worker.selectNode(scheduled.client().region(), shard, retryCount);
+    Topology topology = context.getCluster().topology();
+    LoadConfig.Routing routing = context.getConfig().sending().routing();
+    int region = scheduled.client().region();
+    int homeNode =
+        worker.selectNode(
+            region,
+            routing == LoadConfig.Routing.RANDOM
+                ? ThreadLocalRandom.current().nextInt(topology.getShardCount())
+                : shard,
+            retryCount);
+    int node =
+        routing == LoadConfig.Routing.STEERED && topology.getRegion(homeNode) == region
+            ? worker.steerRequest(homeNode)
+            : homeNode;
+    isSteered |= node != homeNode;
+    if (topology.getRegion(node) == topology.getRegion(homeNode)) {
+      sendToNode(node);
+    } else {
+      // A generator has no delay to any region, so it adds the one that a steered client has.
+      worker.scheduleTask(
+          () -> sendToNode(node), context.getRoundTripMicros(region, topology.getRegion(node)));
+    }
+  }
+
+  private void sendToNode(int node) {
     worker.sendRequest(
         node,
         Objects.requireNonNull(request),
@@ -247,6 +274,6 @@ final class OperationSender {
       scheduled.acknowledgement().complete(null);
     }
     context.finishOperation(
-        new Sample(scheduled.operation(), entry, readyMicros, retryCount, failure));
+        new Sample(scheduled.operation(), entry, readyMicros, retryCount, isSteered, failure));
   }
 }

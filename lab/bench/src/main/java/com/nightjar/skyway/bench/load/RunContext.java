@@ -1,5 +1,6 @@
 package com.nightjar.skyway.bench.load;
 
+import com.nightjar.skyway.model.ReferenceNetwork;
 import com.nightjar.skyway.model.Topology;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -76,6 +77,16 @@ final class RunContext {
 
   List<Integer> listRegionsByDistance(int region) {
     return regionsByDistance.get(region);
+  }
+
+  /** Returns the round trip in the reference network, or 0 unless both are regions of it. */
+  long getRoundTripMicros(int region, int otherRegion) {
+    int row = ReferenceNetwork.findRegionIndex(cluster.topology().regions().get(region).name());
+    int column =
+        ReferenceNetwork.findRegionIndex(cluster.topology().regions().get(otherRegion).name());
+    return row < 0 || column < 0
+        ? 0
+        : ReferenceNetwork.ROUND_TRIP_MILLIS.get(row).get(column) * 1000L;
   }
 
   String getAuthority(int node) {

@@ -43,6 +43,7 @@ public final class RunReport {
     for (String kind : kinds.keySet()) {
       lines.add(formatRow(kind, statistics.getHistogram(RunStatistics.KIND_PREFIX + kind)));
     }
+    lines.add(formatRow("steered plans", statistics.getHistogram(RunStatistics.STEERED)));
     lines.add(formatRow("send lateness", statistics.getHistogram(RunStatistics.SEND_LATENESS)));
     lines.add(
         "\n"

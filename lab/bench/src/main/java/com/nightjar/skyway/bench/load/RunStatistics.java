@@ -28,6 +28,7 @@ public final class RunStatistics {
   public static final String VERDICT = "verdict";
   public static final String FAILURE_COUNT = "failures_with_warm_up";
   static final String RETRY_COUNT = "retries";
+  static final String STEERED = "steered";
   static final String SEND_LATENESS = "send_lateness";
   static final String KIND_PREFIX = "kind/";
   static final String REGION_PREFIX = "region/";

@@ -17,6 +17,7 @@ record Sample(
     @Nullable HistoryEntry entry,
     long readyMicros,
     int retryCount,
+    boolean isSteered,
     @Nullable String failure) {
   Outcome getOutcome() {
     return entry == null ? Outcome.SKIPPED : entry.exchange().outcome();

@@ -97,6 +97,9 @@ final class SampleRecorder {
     }
     if (operation instanceof Operation.Submit) {
       statistics.recordLatency(RunStatistics.VERDICT, latencyMicros);
+      if (sample.isSteered()) {
+        statistics.recordLatency(RunStatistics.STEERED, latencyMicros);
+      }
       statistics.recordLatency(RunStatistics.REGION_PREFIX + operation.region(), latencyMicros);
     }
     if (sample.entry() instanceof HistoryEntry.Submission submission

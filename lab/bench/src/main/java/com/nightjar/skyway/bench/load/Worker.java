@@ -1,5 +1,6 @@
 package com.nightjar.skyway.bench.load;
 
+import com.nightjar.skyway.api.SteeringTable;
 import com.nightjar.skyway.model.Topology;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
@@ -7,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 
 /** Sends its share of the operations when they are due. All its state belongs to one event loop. */
 final class Worker {
@@ -24,6 +26,7 @@ final class Worker {
   private final BlockingQueue<ScheduledOperation> queue = new ArrayBlockingQueue<>(QUEUE_CAPACITY);
   private final List<NodeTransport> transports = new ArrayList<>();
   private final long[] suspicionEndMicros;
+  private final SteeringTable steering;
   private final AttemptTimeouts timeouts;
 
   Worker(RunContext context, EventLoop eventLoop) {
@@ -44,6 +47,7 @@ final class Worker {
     }
     timeouts = new AttemptTimeouts(config.attemptTimeout().toMillis() * 1000);
     suspicionEndMicros = new long[nodes.size()];
+    steering = new SteeringTable(nodes.size());
   }
 
   /** Connects ahead of the first operation, which also loads the classes of the transport. */
@@ -86,16 +90,26 @@ final class Worker {
         : topology.getNodeIndex(shard, regions.get(firstRank % regions.size()));
   }
 
+  /** Returns the node that {@code homeNode} names for a first attempt, or else {@code homeNode}. */
+  int steerRequest(int homeNode) {
+    long nowMicros = RunClock.getMicros();
+    int node = steering.selectNode(homeNode, nowMicros);
+    return suspicionEndMicros[node] <= nowMicros ? node : homeNode;
+  }
+
   void suspectNode(int node) {
     suspicionEndMicros[node] = RunClock.getMicros() + SUSPICION_MICROS;
   }
 
-  void sendRequest(int node, PostRequest request, HttpAttempt.Listener listener) {
+  void sendRequest(int node, PostRequest request, BiConsumer<Integer, byte[]> listener) {
     HttpAttempt attempt =
         new HttpAttempt(
             timeouts,
             request,
-            (status, answer) -> context.runGuarded(() -> listener.onComplete(status, answer)));
+            (status, answer, steeringHeader) -> {
+              steering.recordHeader(node, steeringHeader, RunClock.getMicros());
+              context.runGuarded(() -> listener.accept(status, answer));
+            });
     timeouts.startTimer(attempt);
     transports.get(node).sendAttempt(attempt);
   }

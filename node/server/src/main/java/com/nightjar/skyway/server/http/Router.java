@@ -4,6 +4,7 @@ import com.nightjar.skyway.api.ErrorAnswer;
 import com.nightjar.skyway.api.LayoutStep;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.Steering;
 import com.nightjar.skyway.server.admission.RequestContent;
 import com.nightjar.skyway.server.cluster.Lineage;
 import com.nightjar.skyway.server.feed.FeedCursor;
@@ -33,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 final class Router {
   private static final AsciiString SESSION_HEADER = AsciiString.cached("skyway-session");
 
+  private static final AsciiString STEERING_HEADER = AsciiString.cached(Steering.HEADER_NAME);
   private static final int RECENT_TARGET_COUNT = 256;
 
   private final ApiServices services;
@@ -141,7 +143,12 @@ final class Router {
     if (trace.isSubmission()) {
       services.submissions().recordStatus(result.status());
     }
-    return requestLog.recordResponse(trace, result);
+    String steering = services.replica().getOwnLoad().header();
+    return requestLog.recordResponse(
+        trace,
+        steering.isEmpty() || !trace.isAuthenticated()
+            ? result
+            : result.addHeader(STEERING_HEADER, steering));
   }
 
   /**

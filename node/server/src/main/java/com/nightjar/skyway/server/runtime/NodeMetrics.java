@@ -5,6 +5,7 @@ import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.replica.MemoryLevel;
 import com.nightjar.skyway.replica.NodeStatus;
+import com.nightjar.skyway.replica.status.NodeLoads;
 import com.nightjar.skyway.replication.ReplicationStatus.StreamStatus;
 import com.nightjar.skyway.server.transport.CongestionControl;
 import com.nightjar.skyway.server.transport.PeerListener;
@@ -76,6 +77,9 @@ final class NodeMetrics {
     addCounter("certified.plans", status -> status.engine().certifiedCount());
     addCounter("doomed.plans", status -> status.engine().inadmissibleCount());
     addCounter("residue.plans", status -> status.engine().residueCount());
+    addGauge("load.delay.seconds", _ -> getOwnLoad().delayMicros() / MICROS_PER_SECOND);
+    addGauge("steered.ratio", _ -> getOwnLoad().steering().sumPercent() / 100.0);
+    addGauge("handoff.ratio", _ -> getOwnLoad().handoff().sumPercent() / 100.0);
     addGauge("layout.generation", _ -> current.get().getLayout().generation());
   }
 
@@ -188,6 +192,10 @@ final class NodeMetrics {
     return Gauge.builder("skyway." + name, this, source -> reader.applyAsDouble(source.getStatus()))
         .tags(tags)
         .register(registry);
+  }
+
+  private NodeLoads.OwnLoad getOwnLoad() {
+    return current.get().getService().getOwnLoad();
   }
 
   private NodeStatus getStatus() {

@@ -67,6 +67,12 @@ final class ProtocolLoop {
 
   private void runPoll() {
     waitForPoll();
+    replica
+        .registry()
+        .getLoads()
+        .getMeter()
+        .recordPollLateness(
+            TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - schedule.getNextPollNanos()));
     boolean isFlushDue =
         schedule.startPoll(
             System.nanoTime(), TimeUnit.MICROSECONDS.toNanos(getPollIntervals().frameMicros()));

@@ -17,6 +17,7 @@ import com.nightjar.skyway.replica.Submission;
 import com.nightjar.skyway.replica.TimeAgreement;
 import com.nightjar.skyway.replica.message.SequencerMessage;
 import com.nightjar.skyway.replica.message.WorkerMessage;
+import com.nightjar.skyway.replica.status.NodeLoads;
 import com.nightjar.skyway.replica.status.PartitionProgress;
 import com.nightjar.skyway.replica.status.SequencerReport;
 import com.nightjar.skyway.replication.OperatorStatement;
@@ -59,6 +60,11 @@ final class QueuedReplicaService implements ReplicaService {
   @Override
   public NodeLoad measureLoad(NodeLoad apiLoad) {
     return workers.measureLoad(apiLoad);
+  }
+
+  @Override
+  public NodeLoads.OwnLoad getOwnLoad() {
+    return workers.getRegistry().getLoads().getOwnLoad();
   }
 
   @Override

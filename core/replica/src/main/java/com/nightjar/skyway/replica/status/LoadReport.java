@@ -1,0 +1,32 @@
+package com.nightjar.skyway.replica.status;
+
+import com.nightjar.skyway.model.BinaryReader;
+import com.nightjar.skyway.model.BinaryWriter;
+import com.nightjar.skyway.model.Steering;
+
+/**
+ * What a node states about itself in each batch of its workers.
+ *
+ * @param isHealthy see {@link StatusRegistry#isHealthy}
+ * @param delayMicros see {@link DelayMeter}
+ * @param handoff the nodes of its shard group that should stamp and vote in its place
+ */
+public record LoadReport(boolean isHealthy, int delayMicros, Steering handoff) {
+  public static LoadReport readFrom(BinaryReader reader, int nodeCount) {
+    return new LoadReport(
+        reader.readBoolean(),
+        reader.readInt(),
+        new Steering(
+            reader.readList(element ->
+                new Steering.Share(element.readInt(nodeCount - 1), element.readInt(100)))));
+  }
+
+  public void writeTo(BinaryWriter writer) {
+    writer
+        .writeBoolean(isHealthy)
+        .writeVarint(delayMicros)
+        .writeList(
+            handoff.shares(),
+            (share, element) -> element.writeVarint(share.node()).writeVarint(share.percent()));
+  }
+}

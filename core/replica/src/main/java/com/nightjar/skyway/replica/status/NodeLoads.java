@@ -1,0 +1,59 @@
+package com.nightjar.skyway.replica.status;
+
+import com.nightjar.skyway.model.Steering;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
+
+/** This node's load, and the latest {@link LoadReport} of each other node. It is thread-safe. */
+public final class NodeLoads {
+  /** A report and the monotonic time of its arrival. */
+  public record Received(LoadReport report, long atMicros) {}
+
+  /**
+   * What this node has measured and decided. {@code header} is empty or formats {@code steering}.
+   */
+  public record OwnLoad(int delayMicros, Steering steering, String header, Steering handoff) {
+    public static final OwnLoad IDLE = new OwnLoad(0, Steering.NONE, "", Steering.NONE);
+  }
+
+  private final int ownNode;
+  private final DelayMeter meter = new DelayMeter();
+  private final AtomicReferenceArray<@Nullable Received> reportsByNode;
+  private volatile OwnLoad ownLoad = OwnLoad.IDLE;
+
+  NodeLoads(int ownNode, int nodeCount) {
+    this.ownNode = ownNode;
+    reportsByNode = new AtomicReferenceArray<>(nodeCount);
+  }
+
+  public DelayMeter getMeter() {
+    return meter;
+  }
+
+  public void publishOwnLoad(int delayMicros, Steering steering, Steering handoff) {
+    ownLoad = new OwnLoad(delayMicros, steering, steering.formatHeader(), handoff);
+  }
+
+  public OwnLoad getOwnLoad() {
+    return ownLoad;
+  }
+
+  public void recordReport(int node, LoadReport report, long nowMicros) {
+    reportsByNode.setRelease(node, new Received(report, nowMicros));
+  }
+
+  /** Returns null if {@code node} has sent nothing to this process. */
+  public @Nullable Received findReport(int node) {
+    return reportsByNode.get(node);
+  }
+
+  /** Returns the latest {@link LoadReport#handoff} of {@code node}, which may be this one. */
+  public Steering getHandoff(int node) {
+    if (node == ownNode) {
+      return ownLoad.handoff();
+    }
+    return findReport(node) instanceof Received received
+        ? received.report().handoff()
+        : Steering.NONE;
+  }
+}

@@ -17,6 +17,7 @@ The two `recovery-model-*.patch` files are separate changes to the C++ model of 
 | | [marking-cycles](marking-cycles.md) | Why did the collector mark an almost empty heap? |
 | | [failure-latency](failure-latency.md) | What do clients see while nodes fail and rejoin? |
 | | [rejoin-time](rejoin-time.md) | What do a stop, a restart and a rejoin cost under load? |
+| | [index-image](index-image.md) | How does a start avoid decoding every live plan? |
 | | [lagging-node](lagging-node.md) | Why did a node that fell behind stay behind? |
 | | [datagram-links](datagram-links.md) | How does a lost packet cost no round trip? |
 | | [congestion-control](congestion-control.md) | How does TCP keep its rate under loss? |
@@ -37,6 +38,7 @@ The two `recovery-model-*.patch` files are separate changes to the C++ model of 
 | | [replica-path](replica-path.md) | Which work for a plan can each replica omit? |
 | | [engine-hot-path](engine-hot-path.md) | What did fewer objects, lazy releases, slices and parallel loading gain? |
 | | [index-boxes](index-boxes.md) | What did boxes, packed counters and fewer long-lived objects gain? |
+| | [index-size](index-size.md) | Where do the index's bytes go, and what does saving them cost? |
 | | [single-attempt-queue](single-attempt-queue.md) | How does a large plan stay cheap, and a cancelled one free its memory? |
 | | [large-plans](large-plans.md) | How does one plan hold a 200 km route or a closure of 48,000 km²? |
 | | [deferred-attempts](deferred-attempts.md) | How are plans applied above an undecided one? |

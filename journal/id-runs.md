@@ -47,3 +47,12 @@ The store threads' profile: terms 67%, of which decoding the plans is 26 points,
 Copying and hashing the bytes would take about 0.4 µs. The engine has each plan's tiles and periods already, so passing them to the store could save about 1 µs. A restore, which runs no engine, would then need its own way to compute them.
 
 I expected the merges to be almost free. They take 0.25 µs a plan, about what the keys' JNI calls had taken, so the gain is nearly all RocksDB's compaction.
+
+## Independent test
+
+Three real nodes of 0.3.0 took 150,000 plans of `percolation`; one was killed and two were stopped. Each was then killed four times while 3060d4cd migrated its stores, at the sight of a run or of its temporary file.
+Under load, one node was killed in four merges, and another's disk filled in three: it exited, failed to start while the disk was full, and rejoined afterwards. No directory was set aside.
+`verify` passed 609,270 plans, and every stored plan was found by its id on each disk. Power loss was not tested.
+
+`SalvageTest.readsReleasedFormat` is as strict as at fd3020e6: it compares the same digest, less one added change. `RetentionTest.findsCancellationWhoseLostTargetIsSavedAgain` is narrower: it now records
+damaged zones first. That matches the product only because every salvage that can lose a target records them.

@@ -43,6 +43,7 @@ final class AttemptIndexer {
   /** Above it, the rest of an attempt's guard is left to the evaluation, which can be suspended. */
   private final long maxGuardCost;
 
+  private final List<Area> batchAreas = new ArrayList<>();
   private long lastPosition = Positions.ORIGIN;
 
   @SuppressWarnings("UnusedVariable") // The stores keep the compiler from removing the prefetches.
@@ -94,7 +95,7 @@ final class AttemptIndexer {
     List<TrackedAttempt> attempts = removeNextAttempts(closedPosition);
     scheduler.prefetchAttempts(attempts);
     List<TrackedAttempt> batch = new ArrayList<>(attempts.size());
-    List<Area> areas = new ArrayList<>(ATTEMPT_COST * attempts.size());
+    batchAreas.clear();
     int cost = 0;
     for (TrackedAttempt attempt : attempts) {
       if (cost >= BATCH_COST) {
@@ -109,17 +110,19 @@ final class AttemptIndexer {
             footprints.buildFootprint(
                 attempt.plan,
                 attempt.handle,
-                mayHaveOwnNetworkZone(attempt.zones),
+                mayHaveOwnNetworkZone(attempt),
                 attempt.isShared || attempt.zones.length == 0);
         attempt.footprint = footprint;
         batch.add(attempt);
         if (footprint.areas().size() <= PREFETCHED_AREA_COUNT) {
-          areas.addAll(footprint.areas());
+          for (int index = 0; index < footprint.areas().size(); index++) {
+            batchAreas.add(footprint.areas().get(index));
+          }
         }
         cost += footprint.areas().size() + footprint.constraints().size();
       }
     }
-    prefetchBuckets(areas);
+    prefetchBuckets(batchAreas);
     for (int index = 0; index < batch.size(); index++) {
       indexAttempt(batch.get(index));
     }
@@ -179,10 +182,11 @@ final class AttemptIndexer {
         areas, resources.airspace.getConfig().defaultCapacity() - 1L);
   }
 
-  /** {@code zones} is sorted, so its network zones are last. */
-  private boolean mayHaveOwnNetworkZone(int[] zones) {
+  /** The zones are sorted, so the network zones are last. */
+  private boolean mayHaveOwnNetworkZone(TrackedAttempt attempt) {
+    int[] zones = attempt.zones;
     for (int index = zones.length - 1; index >= 0 && Zones.isNetworkZone(zones[index]); index--) {
-      if (config.isOwnZone(zones[index])) {
+      if (!attempt.isShared || config.isOwnZone(zones[index])) {
         return true;
       }
     }

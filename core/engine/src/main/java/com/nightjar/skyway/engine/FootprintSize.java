@@ -45,8 +45,8 @@ public final class FootprintSize {
     long lastTile = -1;
     long lastLayerMask = 0;
     long lastPeriod = 0;
-    for (int group = 0; group < groups.getGroupCount(); group++) {
-      int index = groups.getReservationIndex(group);
+    for (int group = 0, index = 0; group < groups.getGroupCount(); group++) {
+      index += group == groups.getEndGroup(index) ? 1 : 0;
       long layerMask = groups.getLayerMask(index);
       long startPeriod = Tiles.getPeriod(airspace.getStartSlot(groups.getStartSeconds(index)));
       long endPeriod = Tiles.getPeriod(airspace.getEndSlot(groups.getEndSeconds(index)) - 1);

@@ -125,7 +125,7 @@ final class ShardEngine implements Engine {
     List<PlanId> ids = new ArrayList<>(2 * plans.size());
     for (int index = 0; index < plans.size(); index++) {
       ids.add(plans.get(index).id());
-      List<PlanId> targets = PlanCodec.decodePreamble(plans.get(index).content()).replaces();
+      List<PlanId> targets = PlanCodec.decodeTargets(plans.get(index).content());
       if (!targets.isEmpty()) {
         ids.add(targets.getFirst());
       }

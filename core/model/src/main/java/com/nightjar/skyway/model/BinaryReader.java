@@ -49,19 +49,31 @@ public final class BinaryReader {
         return (first & 0x7f) | second << 7;
       }
     }
-    return readLongVarint();
+    // Static methods keep a local reader from escaping, so that its fields become registers.
+    offset = findVarintEnd(bytes, index, endOffset);
+    return decodeVarint(bytes, index, offset);
   }
 
-  private long readLongVarint() {
-    long value = 0;
-    for (int shift = 0; shift < Long.SIZE && offset < endOffset; shift += 7) {
-      byte next = bytes[offset++];
-      value |= (next & 0x7fL) << shift;
-      if (next >= 0) {
-        return value;
+  private static int findVarintEnd(byte[] bytes, int startOffset, int endOffset) {
+    int limit = Math.min(endOffset, startOffset + BinaryWriter.MAX_VARINT_BYTES);
+    for (int index = startOffset; index < limit; index++) {
+      if (bytes[index] >= 0) {
+        return index + 1;
       }
     }
-    throw new MalformedDataException("unterminated varint before offset " + offset);
+    throw new MalformedDataException("unterminated varint before offset " + limit);
+  }
+
+  private static long decodeVarint(byte[] bytes, int startOffset, int endOffset) {
+    if (endOffset - startOffset <= Long.BYTES && endOffset >= Long.BYTES) {
+      long word = Long.reverseBytes((long) LONG_VIEW.get(bytes, endOffset - Long.BYTES));
+      return Long.compress(word >>> Byte.SIZE * (startOffset - endOffset), 0x7f7f_7f7f_7f7f_7f7fL);
+    }
+    long value = 0;
+    for (int index = endOffset - 1; index >= startOffset; index--) {
+      value = value << 7 | (bytes[index] & 0x7f);
+    }
+    return value;
   }
 
   public long readSignedVarint() {
@@ -114,6 +126,11 @@ public final class BinaryReader {
   public void skipBytes() {
     int length = readCount();
     offset += length;
+  }
+
+  /** Continues at {@code newOffset}, which another reader of the same bytes has reached. */
+  void setOffset(int newOffset) {
+    offset = Objects.checkIndex(newOffset, endOffset + 1);
   }
 
   public String readString() {

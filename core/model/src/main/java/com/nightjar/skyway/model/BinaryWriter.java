@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A growable buffer of varints, big-endian longs and length-prefixed values. */
 public final class BinaryWriter {
-  private static final int MAX_VARINT_BYTES = 10;
+  static final int MAX_VARINT_BYTES = 10;
 
   private static final VarHandle LONG_VIEW =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);

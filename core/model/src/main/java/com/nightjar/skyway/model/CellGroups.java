@@ -15,22 +15,27 @@ public final class CellGroups {
   // The words of a group.
   private static final int PREFIX = 0;
   private static final int MASK = 1;
-  private static final int RESERVATION_INDEX = 2;
+  private static final int GROUP_SIZE = 2;
 
   // The words of a reservation.
-  private static final int LAYER_MASK = 0;
-  private static final int START_SECONDS = 1;
-  private static final int END_SECONDS = 2;
+  private static final int END_GROUP = 0;
+  private static final int LAYER_MASK = 1;
+  private static final int START_SECONDS = 2;
+  private static final int END_SECONDS = 3;
+  private static final int RESERVATION_SIZE = 4;
 
-  private static final int ROW_SIZE = 3;
-
-  private long[] groups = new long[INITIAL_CAPACITY * ROW_SIZE];
-  private long[] reservations = new long[INITIAL_CAPACITY * ROW_SIZE];
+  private long[] groups = new long[INITIAL_CAPACITY * GROUP_SIZE];
+  private long[] reservations = new long[INITIAL_CAPACITY * RESERVATION_SIZE];
   private int groupCount;
+  private int reservationCount;
   private int resolution;
 
   public int getGroupCount() {
     return groupCount;
+  }
+
+  public int getReservationCount() {
+    return reservationCount;
   }
 
   public int getResolution() {
@@ -39,59 +44,58 @@ public final class CellGroups {
 
   /** Returns the common bits of the paths of the group's cells. */
   public long getPrefix(int group) {
-    return groups[group * ROW_SIZE + PREFIX];
+    return groups[group * GROUP_SIZE + PREFIX];
   }
 
   /** Returns one bit for the last {@link #GROUP_BITS} bits of each cell's path. */
   public long getMask(int group) {
-    return groups[group * ROW_SIZE + MASK];
+    return groups[group * GROUP_SIZE + MASK];
   }
 
-  /** Returns the argument of the methods below. */
-  public int getReservationIndex(int group) {
-    return (int) groups[group * ROW_SIZE + RESERVATION_INDEX];
+  /** Returns the group after the reservation's last, which is the next reservation's first. */
+  public int getEndGroup(int reservationIndex) {
+    return (int) reservations[reservationIndex * RESERVATION_SIZE + END_GROUP];
   }
 
   public long getLayerMask(int reservationIndex) {
-    return reservations[reservationIndex * ROW_SIZE + LAYER_MASK];
+    return reservations[reservationIndex * RESERVATION_SIZE + LAYER_MASK];
   }
 
   /** Returns the start of the window, rounded down. */
   public long getStartSeconds(int reservationIndex) {
-    return reservations[reservationIndex * ROW_SIZE + START_SECONDS];
+    return reservations[reservationIndex * RESERVATION_SIZE + START_SECONDS];
   }
 
   /** Returns the end of the window, rounded up. */
   public long getEndSeconds(int reservationIndex) {
-    return reservations[reservationIndex * ROW_SIZE + END_SECONDS];
+    return reservations[reservationIndex * RESERVATION_SIZE + END_SECONDS];
   }
 
   void startPlan(int cellResolution) {
     resolution = cellResolution;
     groupCount = 0;
+    reservationCount = 0;
   }
 
-  void addGroup(long prefix, long mask, int reservationIndex) {
-    int offset = groupCount++ * ROW_SIZE;
+  void addGroup(long prefix, long mask) {
+    int offset = groupCount++ * GROUP_SIZE;
     if (offset == groups.length) {
-      growArrays();
+      groups = Arrays.copyOf(groups, 2 * offset);
     }
-    long[] words = groups;
-    words[offset + PREFIX] = prefix;
-    words[offset + MASK] = mask;
-    words[offset + RESERVATION_INDEX] = reservationIndex;
+    groups[offset + PREFIX] = prefix;
+    groups[offset + MASK] = mask;
   }
 
   /** Follows the reservation's groups, of which there is at least one. */
-  void setReservation(int reservationIndex, long layerMask, long startSeconds, long endSeconds) {
+  void addReservation(long layerMask, long startSeconds, long endSeconds) {
+    int offset = reservationCount++ * RESERVATION_SIZE;
+    if (offset == reservations.length) {
+      reservations = Arrays.copyOf(reservations, 2 * offset);
+    }
     long[] words = reservations;
-    words[reservationIndex * ROW_SIZE + LAYER_MASK] = layerMask;
-    words[reservationIndex * ROW_SIZE + START_SECONDS] = startSeconds;
-    words[reservationIndex * ROW_SIZE + END_SECONDS] = endSeconds;
-  }
-
-  private void growArrays() {
-    groups = Arrays.copyOf(groups, 2 * groups.length);
-    reservations = Arrays.copyOf(reservations, groups.length);
+    words[offset + END_GROUP] = groupCount;
+    words[offset + LAYER_MASK] = layerMask;
+    words[offset + START_SECONDS] = startSeconds;
+    words[offset + END_SECONDS] = endSeconds;
   }
 }

@@ -245,6 +245,22 @@ public final class PlanCodec {
     return hasher.getHashWord(0);
   }
 
+  /** Returns the offset of the operator, which is its length and its UTF-8 bytes. */
+  public static int findOperatorOffset(byte[] content) {
+    BinaryReader reader = new BinaryReader(content);
+    long _ = readLatestEndSeconds(reader);
+    int targetCount = reader.readCount();
+    reader.setOffset(reader.getOffset() + targetCount * 3 * Long.BYTES);
+    return reader.getOffset();
+  }
+
+  /** Decodes only {@link Header#replaces}, and creates no object for a plan without targets. */
+  public static List<PlanId> decodeTargets(byte[] content) {
+    BinaryReader reader = new BinaryReader(content);
+    long _ = readLatestEndSeconds(reader);
+    return reader.readCount() == 0 ? List.of() : decodePreamble(content).replaces();
+  }
+
   /** Decodes only {@link Header#operator}. */
   public static String decodeOperator(byte[] content) {
     return skipPreamble(content).readString();
@@ -360,7 +376,7 @@ public final class PlanCodec {
     PlanCodec codec =
         new PlanCodec(
             preamble.latestEndSeconds(), reader.readInt(Cells.MAX_RESOLUTION), reader.readVarint());
-    codec.readCellGroups(reader, output);
+    reader.setOffset(codec.readCellGroups(content, reader.getOffset(), output));
     int constraintCount = reader.readCount();
     List<Constraint> constraints =
         constraintCount == 0 ? List.of() : new ArrayList<>(constraintCount);
@@ -423,9 +439,7 @@ public final class PlanCodec {
   }
 
   private static BinaryReader skipPreamble(byte[] content) {
-    BinaryReader reader = new BinaryReader(content);
-    Preamble _ = readPreamble(reader);
-    return reader;
+    return new BinaryReader(content, findOperatorOffset(content), content.length);
   }
 
   private static Header readHeader(BinaryReader reader) {
@@ -445,10 +459,11 @@ public final class PlanCodec {
         CellSet.readFrom(reader, resolution, basePath), reader.readVarint(), readWindow(reader));
   }
 
-  private void readCellGroups(BinaryReader reader, CellGroups output) {
+  /** Returns the offset after the reservations. Its own reader stays in registers. */
+  private int readCellGroups(byte[] content, int startOffset, CellGroups output) {
+    BinaryReader reader = new BinaryReader(content, startOffset, content.length);
     output.startPlan(resolution);
-    int reservationCount = reader.readCount();
-    for (int index = 0; index < reservationCount; index++) {
+    for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
       long cellCount = reader.readVarint();
       long path = basePath + reader.readSignedVarint();
       long prefix = path >>> CellGroups.GROUP_BITS;
@@ -456,16 +471,16 @@ public final class PlanCodec {
       while (--cellCount > 0) {
         path += reader.readVarint();
         if (path >>> CellGroups.GROUP_BITS != prefix) {
-          output.addGroup(prefix, mask, index);
+          output.addGroup(prefix, mask);
           prefix = path >>> CellGroups.GROUP_BITS;
           mask = 0;
         }
         mask |= 1L << path;
       }
-      output.addGroup(prefix, mask, index);
-      output.setReservation(
-          index, reader.readVarint(), readSeconds(reader, 0), readSeconds(reader, 1));
+      output.addGroup(prefix, mask);
+      output.addReservation(reader.readVarint(), readSeconds(reader, 0), readSeconds(reader, 1));
     }
+    return reader.getOffset();
   }
 
   private List<Constraint> sortConstraints(List<Constraint> constraints) {

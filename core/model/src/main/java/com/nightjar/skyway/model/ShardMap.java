@@ -1,4 +1,5 @@
 package com.nightjar.skyway.model;
+import java.util.Arrays;
 
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -19,11 +20,19 @@ public final class ShardMap {
   /** A hashed block is the ancestor two resolutions above a zone: about 45 km across. */
   public static final int BLOCK_BITS = 2 * Cells.DIGIT_BITS;
 
+  /** A prefix is a cell about 300 km across, which usually lies in one range. */
+  private static final int PREFIX_SHIFT = 4 * Cells.DIGIT_BITS;
+
+  private static final int PREFIX_COUNT = 1 << 13;
+
   private final int version;
   private final int[] partitionShards;
   private final int[] firstZones;
   private final int[] rangePartitions;
   private final int[] networkZones;
+
+  /** By the bits of a zone above {@link #PREFIX_SHIFT}, the range of the lowest such zone. */
+  private final int[] firstRangeByPrefix;
 
   /**
    * Creates a map, and checks that every zone has a partition, and that every shard has one.
@@ -72,6 +81,8 @@ public final class ShardMap {
     this.firstZones = convertToArray(firstZones);
     this.rangePartitions = convertToArray(rangePartitions);
     this.networkZones = convertToArray(networkZones);
+    firstRangeByPrefix = new int[firstZones.isEmpty() ? 0 : PREFIX_COUNT];
+    Arrays.setAll(firstRangeByPrefix, prefix -> searchRange(prefix << PREFIX_SHIFT, 0, firstZones.size()));
   }
 
   /** Creates a map with one partition, and at most one range, for each shard. */
@@ -215,10 +226,18 @@ public final class ShardMap {
     return List.of(version, partitionShards(), firstZones(), rangePartitions(), networkZones());
   }
 
-  /** Returns the number of first zones at or below {@code zone}, by a branchless binary search. */
+  /** Returns the number of first zones at or below {@code zone}. */
   private int findRange(int zone) {
-    int range = 0;
-    for (int count = firstZones.length + 1; count > 1; count -= count >>> 1) {
+    int prefix = zone >>> PREFIX_SHIFT;
+    return prefix + 1 < firstRangeByPrefix.length
+        ? searchRange(zone, firstRangeByPrefix[prefix], firstRangeByPrefix[prefix + 1])
+        : searchRange(zone, 0, firstZones.length);
+  }
+
+  /** A branchless binary search for a result from {@code minRange} to {@code maxRange}. */
+  private int searchRange(int zone, int minRange, int maxRange) {
+    int range = minRange;
+    for (int count = maxRange - minRange + 1; count > 1; count -= count >>> 1) {
       int half = count >>> 1;
       range += half & (int) ((firstZones[range + half - 1] - 1L - zone) >> (Long.SIZE - 1));
     }

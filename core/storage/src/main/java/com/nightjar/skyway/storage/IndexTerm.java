@@ -30,6 +30,9 @@ public record IndexTerm(long key, long signature, boolean isLabel) {
   private static final long INACTIVE_TARGET = 9;
   private static final long CHANGE = 10;
 
+  private static final long FNV_OFFSET_BASIS = 0xcbf29ce484222325L;
+  private static final long FNV_PRIME = 0x100000001b3L;
+
   static final long DAY_SECONDS = 86_400;
   private static final int SIGNATURE_BIT_COUNT = 8;
   private static final long REPLACEMENT_SIGNATURE = selectBits(combineHash(WITHDRAWAL, 0));
@@ -46,7 +49,7 @@ public record IndexTerm(long key, long signature, boolean isLabel) {
   }
 
   public static IndexTerm ofOperator(String operator) {
-    long key = getOperatorKey(operator);
+    long key = getOperatorKey(hashText(operator));
     return new IndexTerm(key, selectBits(key), false);
   }
 
@@ -63,7 +66,7 @@ public record IndexTerm(long key, long signature, boolean isLabel) {
    * Returns the terms of an operator's admitted flights, one for each UTC day of {@code window}.
    */
   public static List<IndexTerm> listFlightTerms(String operator, Window window) {
-    return listDayTerms(getFlightsKey(operator), ofOperator(operator).signature, window);
+    return listDayTerms(getOperatorFlightsKey(hashText(operator)), ofOperator(operator).signature, window);
   }
 
   /**
@@ -95,21 +98,33 @@ public record IndexTerm(long key, long signature, boolean isLabel) {
   }
 
   /** Returns a 64-bit Bloom filter of the terms that follow from a plan's header and verdict. */
-  static long computeSignature(DecidedPlan plan, PlanCodec.Preamble preamble) {
+  static long computeSignature(DecidedPlan plan, boolean hasTargets) {
     Status status = plan.verdict().status();
     return selectBits(combineHash(plan.getId().prefix() & PlanId.REFERENCE_MASK, 0))
-        | selectBits(getOperatorKey(PlanCodec.decodeOperator(plan.plan().content())))
+        | selectBits(getOperatorKey(hashOperator(plan.plan().content())))
         | (status == Status.ADMITTED ? 0 : ofStatus(status, null).signature)
-        | (preamble.replaces().isEmpty() ? 0 : REPLACEMENT_SIGNATURE);
+        | (hasTargets ? REPLACEMENT_SIGNATURE : 0);
   }
 
-  static long getOperatorKey(String operator) {
-    return hashText(OPERATOR, operator);
+  /** Returns the argument of the next methods for a plan, without a string for an ASCII name. */
+  static long hashOperator(byte[] content) {
+    int offset = PlanCodec.findOperatorOffset(content);
+    long hash = FNV_OFFSET_BASIS;
+    int allBytes = content[offset];
+    for (int endOffset = offset + allBytes; offset < endOffset; ) {
+      allBytes |= content[++offset];
+      hash = (hash ^ content[offset]) * FNV_PRIME;
+    }
+    return allBytes >= 0 ? hash : hashText(PlanCodec.decodeOperator(content));
+  }
+
+  static long getOperatorKey(long operatorHash) {
+    return combineHash(OPERATOR, operatorHash);
   }
 
   /** Returns the base of {@link #visitDayKeys} for an operator's flights. */
-  static long getFlightsKey(String operator) {
-    return hashText(OPERATOR_DAY, operator);
+  static long getOperatorFlightsKey(long operatorHash) {
+    return combineHash(OPERATOR_DAY, operatorHash);
   }
 
   /** Returns the base of {@link #visitDayKeys} for the flights in a zone. */
@@ -145,13 +160,17 @@ public record IndexTerm(long key, long signature, boolean isLabel) {
     return bits;
   }
 
-  /** Uses FNV-1a over the UTF-16 code units. */
   private static long hashText(long seed, String text) {
-    long hash = 0xcbf29ce484222325L;
+    return combineHash(seed, hashText(text));
+  }
+
+  /** Uses FNV-1a over the UTF-16 code units. */
+  private static long hashText(String text) {
+    long hash = FNV_OFFSET_BASIS;
     for (int index = 0; index < text.length(); index++) {
-      hash = (hash ^ text.charAt(index)) * 0x100000001b3L;
+      hash = (hash ^ text.charAt(index)) * FNV_PRIME;
     }
-    return combineHash(seed, hash);
+    return hash;
   }
 
   /** Uses the finalizer of SplitMix64. */

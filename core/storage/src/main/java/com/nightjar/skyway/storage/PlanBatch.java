@@ -75,11 +75,10 @@ final class PlanBatch {
       summary.writeTo(openBlock);
     }
     openBlock.writeSized(plan, DecidedPlan::writeTo);
-    PlanCodec.Preamble preamble = PlanCodec.decodePreamble(plan.plan().content());
+    List<PlanId> targets = PlanCodec.decodeTargets(plan.plan().content());
     buffers.signatures.addLong(plan.position());
-    buffers.signatures.addLong(IndexTerm.computeSignature(plan, preamble));
-    openLatestEndSeconds = Math.max(openLatestEndSeconds, preamble.latestEndSeconds());
-    List<PlanId> targets = preamble.replaces();
+    buffers.signatures.addLong(IndexTerm.computeSignature(plan, !targets.isEmpty()));
+    openLatestEndSeconds = Math.max(openLatestEndSeconds, PlanCodec.decodeLatestEndSeconds(plan.plan().content()));
     if (isHomePlan.test(plan.getId())) {
       summary = summary.addPlan(plan, targets);
     }

@@ -51,15 +51,16 @@ final class TermExtractor {
    */
   long visitKeys(DecidedPlan plan) {
     hasClosure = false;
-    String operator = getOperator(plan);
-    long operatorKey = IndexTerm.getOperatorKey(operator);
+    long operatorHash = IndexTerm.hashOperator(plan.plan().content());
+    long operatorKey = IndexTerm.getOperatorKey(operatorHash);
     visitor.accept(operatorKey);
     Verdict verdict = plan.verdict();
     if (verdict.status() == Status.ADMITTED) {
-      visitEffects(plan, operator, operatorKey);
+      operatorFlightsKey = IndexTerm.getOperatorFlightsKey(operatorHash);
+      visitEffects(plan, operatorKey);
     } else {
       visitor.accept(IndexTerm.ofStatus(verdict.status(), null).key());
-      visitor.accept(IndexTerm.ofStatus(verdict.status(), operator).key());
+      visitor.accept(IndexTerm.ofStatus(verdict.status(), getOperator(plan)).key());
       if (verdict.conflict() != null && verdict.conflict().target() != null) {
         visitor.accept(IndexTerm.ofInactiveTarget(verdict.conflict().target()).key());
       }
@@ -67,32 +68,44 @@ final class TermExtractor {
     return hasClosure ? 0 : operatorKey;
   }
 
+  /** Visits consecutive reservations of the same days together, which are usually all. */
   private void visitReservations() {
+    int startGroup = 0;
+    for (int index = 0; index < groups.getReservationCount(); ) {
+      long startSeconds = groups.getStartSeconds(index);
+      long endSeconds = groups.getEndSeconds(index);
+      long firstDaySeconds = IndexTerm.getDay(startSeconds) * IndexTerm.DAY_SECONDS;
+      long lastDaySeconds = IndexTerm.getDay(endSeconds - 1) * IndexTerm.DAY_SECONDS;
+      do {
+        index++;
+      } while (index < groups.getReservationCount()
+          && isInDay(groups.getStartSeconds(index), firstDaySeconds)
+          && isInDay(groups.getEndSeconds(index) - 1, lastDaySeconds));
+      IndexTerm.visitDayKeys(operatorFlightsKey, startSeconds, endSeconds, visitor);
+      visitZones(startGroup, groups.getEndGroup(index - 1), startSeconds, endSeconds);
+      startGroup = groups.getEndGroup(index - 1);
+    }
+  }
+
+  private void visitZones(int startGroup, int endGroup, long startSeconds, long endSeconds) {
     int resolution = groups.getResolution();
     int zoneShift = Cells.DIGIT_BITS * (resolution - Zones.getZoneResolution(resolution));
-    // The starts of the previous group's first and last day, and its zone. Their keys are visited.
-    long firstDaySeconds = Long.MIN_VALUE;
-    long lastDaySeconds = Long.MIN_VALUE;
-    long zonePath = -1;
-    for (int group = 0; group < groups.getGroupCount(); group++) {
-      long startSeconds = groups.getStartSeconds(groups.getReservationIndex(group));
-      long endSeconds = groups.getEndSeconds(groups.getReservationIndex(group));
-      if (!isInDay(startSeconds, firstDaySeconds) || !isInDay(endSeconds - 1, lastDaySeconds)) {
-        firstDaySeconds = IndexTerm.getDay(startSeconds) * IndexTerm.DAY_SECONDS;
-        lastDaySeconds = IndexTerm.getDay(endSeconds - 1) * IndexTerm.DAY_SECONDS;
-        zonePath = -1;
-        IndexTerm.visitDayKeys(operatorFlightsKey, startSeconds, endSeconds, visitor);
-      }
+    // A route along a border alternates between two zones.
+    long lastZonePath = -1;
+    long previousZonePath = -1;
+    for (int group = startGroup; group < endGroup; group++) {
       long mask = resolution < MIN_GROUPED_RESOLUTION ? groups.getMask(group) : 1;
-      for (; mask != 0; mask &= mask - 1) {
+      do {
         long path =
             groups.getPrefix(group) << CellGroups.GROUP_BITS | Long.numberOfTrailingZeros(mask);
-        if (path >>> zoneShift != zonePath) {
-          zonePath = path >>> zoneShift;
+        if (path >>> zoneShift != lastZonePath && path >>> zoneShift != previousZonePath) {
+          previousZonePath = lastZonePath;
+          lastZonePath = path >>> zoneShift;
           int zone = Zones.getCellZone(Cells.createCell(path, resolution));
           IndexTerm.visitDayKeys(IndexTerm.getFlightsKey(zone), startSeconds, endSeconds, visitor);
         }
-      }
+        mask &= mask - 1;
+      } while (mask != 0);
     }
   }
 
@@ -100,15 +113,17 @@ final class TermExtractor {
     return seconds >= dayStartSeconds && seconds < dayStartSeconds + IndexTerm.DAY_SECONDS;
   }
 
-  private void visitEffects(DecidedPlan plan, String operator, long operatorKey) {
-    operatorFlightsKey = IndexTerm.getFlightsKey(operator);
+  private void visitEffects(DecidedPlan plan, long operatorKey) {
     PlanCodec.Effects effects = PlanCodec.decodeEffects(plan.plan().content(), groups);
     visitReservations();
-    effects.constraints().forEach(this::visitConstraint);
+    for (int index = 0; index < effects.constraints().size(); index++) {
+      visitConstraint(effects.constraints().get(index));
+    }
     if (plan.getId().isChange()) {
       visitor.accept(IndexTerm.CHANGES.key());
     }
-    for (PlanId id : effects.replaces()) {
+    for (int index = 0; index < effects.replaces().size(); index++) {
+      PlanId id = effects.replaces().get(index);
       DecidedPlan target =
           findOperatorKey.applyAsLong(id) == operatorKey ? null : findTarget.apply(id);
       if (target != null
@@ -116,7 +131,7 @@ final class TermExtractor {
               .anyMatch(constraint -> Closures.getClosedLayers(constraint) != 0)) {
         visitor.accept(IndexTerm.CLOSURES.key());
       }
-      if (target != null && !getOperator(target).equals(operator)) {
+      if (target != null && !getOperator(target).equals(getOperator(plan))) {
         visitor.accept(IndexTerm.ofWithdrawal(getOperator(target)).key());
       }
     }

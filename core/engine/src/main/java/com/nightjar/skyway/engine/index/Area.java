@@ -1,4 +1,5 @@
 package com.nightjar.skyway.engine.index;
+import java.util.ArrayDeque;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -14,8 +15,11 @@ public final class Area {
   /** An unfinished area with more boxes, or with overlapping ones, has {@link #draftMasks}. */
   private static final int MAX_DRAFT_BOX_COUNT = 16;
 
-  static final Area EMPTY = new Area();
+  private static final int MAX_SPARE_COUNT = 16;
 
+  static final Area EMPTY = new Area(new ArrayDeque<>(0));
+
+  private final ArrayDeque<long[]> spareMasks;
   private long bucketKey;
   private long period;
   private long lanes;
@@ -34,7 +38,10 @@ public final class Area {
    */
   int slotHint;
 
-  Area() {}
+  /** {@code spareMasks} has arrays of zeros for {@link #draftMasks}. Only a builder's areas use it. */
+  Area(ArrayDeque<long[]> spareMasks) {
+    this.spareMasks = spareMasks;
+  }
 
   /** Returns the key of a bucket within its period. */
   static long createBucketKey(long tile, int band) {
@@ -141,7 +148,7 @@ public final class Area {
 
   /** Returns an equal area that its builder does not reuse. */
   Area copyArea() {
-    Area copy = new Area();
+    Area copy = new Area(spareMasks);
     copy.resetArea(bucketKey, period);
     copy.lanes = lanes;
     copy.unionMask = unionMask;
@@ -161,20 +168,28 @@ public final class Area {
 
   /** Adds a box that may overlap earlier ones. {@link #finishArea} precedes the next read. */
   void addBox(long box) {
-    if (draftMasks != null || boxCount >= MAX_DRAFT_BOX_COUNT || isOverlapping(box)) {
+    long boxLanes = Boxes.getLanes(box);
+    // One test of both sets has one branch to predict, and it is rarely taken.
+    boolean mayOverlap = (Long.signum(box & unionMask) & Long.signum(boxLanes & lanes)) != 0;
+    if (draftMasks != null || boxCount >= MAX_DRAFT_BOX_COUNT || (mayOverlap && isOverlapping(box))) {
       addToMasks(getOrCreateDraftMasks(), box);
     } else {
       appendBox(box);
     }
-    lanes |= Boxes.getLanes(box);
+    lanes |= boxLanes;
     unionMask |= Boxes.getMask(box);
   }
 
   /** Makes the boxes disjoint, and no more than the lanes. */
   void finishArea() {
     if (draftMasks != null || boxCount > getLaneCount()) {
-      convertMasksToBoxes(getOrCreateDraftMasks());
+      long[] masks = getOrCreateDraftMasks();
+      convertMasksToBoxes(masks);
       draftMasks = null;
+      if (spareMasks.size() < MAX_SPARE_COUNT) {
+        Arrays.fill(masks, 0);
+        spareMasks.push(masks);
+      }
     }
   }
 
@@ -186,11 +201,9 @@ public final class Area {
   }
 
   private boolean isOverlapping(long box) {
-    if (Boxes.isOverlapping(box, unionMask, lanes)) {
-      for (int index = 0; index < boxCount; index++) {
-        if (Boxes.isOverlapping(boxes[index], Boxes.getMask(box), Boxes.getLanes(box))) {
-          return true;
-        }
+    for (int index = 0; index < boxCount; index++) {
+      if (Boxes.isOverlapping(boxes[index], Boxes.getMask(box), Boxes.getLanes(box))) {
+        return true;
       }
     }
     return false;
@@ -198,7 +211,7 @@ public final class Area {
 
   private long[] getOrCreateDraftMasks() {
     if (draftMasks == null) {
-      draftMasks = new long[LayerSlots.LANE_COUNT];
+      draftMasks = spareMasks.isEmpty() ? new long[LayerSlots.LANE_COUNT] : spareMasks.pop();
       for (int index = 0; index < boxCount; index++) {
         addToMasks(draftMasks, boxes[index]);
       }

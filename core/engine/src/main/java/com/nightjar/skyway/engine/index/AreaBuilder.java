@@ -1,4 +1,5 @@
 package com.nightjar.skyway.engine.index;
+import java.util.ArrayDeque;
 
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ public final class AreaBuilder {
    */
   private @Nullable Area[] pool = new Area[MIN_POOL_SIZE];
 
+  private final ArrayDeque<long[]> spareMasks = new ArrayDeque<>();
   private int startIndex;
   private int endIndex;
 
@@ -126,7 +128,7 @@ public final class AreaBuilder {
     }
     Area area = pool[endIndex];
     if (area == null) {
-      area = new Area();
+      area = new Area(spareMasks);
       pool[endIndex] = area;
     }
     endIndex++;

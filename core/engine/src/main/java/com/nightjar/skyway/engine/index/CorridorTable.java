@@ -83,7 +83,7 @@ public final class CorridorTable {
 
   /** Loads what {@link #visitCorridors} reads first for {@code tile}, and returns any value. */
   long prefetchTile(long tile) {
-    return rows.prefetchRow(tile);
+    return mayHaveRow(tile) ? rows.prefetchRow(tile) : 0;
   }
 
   /** Visits the corridors that contain a cell of {@code area}. */
@@ -113,8 +113,10 @@ public final class CorridorTable {
   }
 
   private int findRow(long tile) {
-    return corridorTiles.get(RowTable.hashKey(tile, FILTER_SIZE - 1))
-        ? rows.findRow(tile)
-        : RowTable.MISSING;
+    return mayHaveRow(tile) ? rows.findRow(tile) : RowTable.MISSING;
+  }
+
+  private boolean mayHaveRow(long tile) {
+    return corridorTiles.get(RowTable.hashKey(tile, FILTER_SIZE - 1));
   }
 }

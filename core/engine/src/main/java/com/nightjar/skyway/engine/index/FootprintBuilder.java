@@ -65,8 +65,9 @@ public final class FootprintBuilder {
       EncodedPlan encodedPlan, int handle, boolean hasNetworkZone, boolean hasForeignZone) {
     mayHaveForeignZone = hasForeignZone;
     PlanCodec.Effects plan = PlanCodec.decodeEffects(encodedPlan.content(), groups);
-    for (int group = 0; group < groups.getGroupCount(); group++) {
-      addGroup(group, hasNetworkZone);
+    for (int index = 0, group = 0; index < groups.getReservationCount(); index++) {
+      addReservation(index, group, hasForeignZone && !hasNetworkZone);
+      group = groups.getEndGroup(index);
     }
     if (hasNetworkZone) {
       addCorridors();
@@ -108,50 +109,65 @@ public final class FootprintBuilder {
     return isLastZoneOwn;
   }
 
-  /** Adds a group of {@link #groups}. Other partitions' cells can lie in corridors of this one. */
-  private void addGroup(int group, boolean includesForeignTiles) {
+  /**
+   * Adds a reservation of {@link #groups}. Other partitions' cells are omitted only on request,
+   * because they can lie in corridors of this one.
+   */
+  private void addReservation(int index, int firstGroup, boolean omitsForeignTiles) {
+    long slot = airspace.getStartSlot(groups.getStartSeconds(index));
+    long endSlot = airspace.getEndSlot(groups.getEndSeconds(index));
+    long layerMask = groups.getLayerMask(index);
+    int endGroup = groups.getEndGroup(index);
+    int band = LayerSlots.getBand(Long.numberOfTrailingZeros(layerMask));
+    long period = Tiles.getPeriod(slot);
+    // Most reservations have one shape of box, and entering the loops costs more than their boxes.
+    if (period != Tiles.getPeriod(endSlot - 1)
+        || slot >= endSlot
+        || layerMask == 0
+        || (layerMask & ~LayerSlots.getLayerMask(band)) != 0
+        || !tiles.hasFullTiles()) {
+      for (int group = firstGroup; group < endGroup; group++) {
+        addGroup(group, layerMask, slot, endSlot, omitsForeignTiles);
+      }
+      return;
+    }
+    long shape =
+        Boxes.createBox(
+            0,
+            LayerSlots.getBandLayers(band, layerMask),
+            Tiles.getSlotOffset(slot),
+            Tiles.getSlotOffset(endSlot - 1));
+    int group = firstGroup;
+    do {
+      long tile = groups.getPrefix(group);
+      if (!omitsForeignTiles || isOwnTile(tile)) {
+        builder.addBox(tile, band, period, shape | Tiles.getGroupMask(groups.getMask(group)));
+      }
+    } while (++group != endGroup);
+  }
+
+  private void addGroup(
+      int group, long layerMask, long startSlot, long endSlot, boolean omitsForeignTiles) {
     long prefix = groups.getPrefix(group);
-    int reservationIndex = groups.getReservationIndex(group);
     if (tiles.hasFullTiles()) {
-      if (includesForeignTiles || isOwnTile(prefix)) {
-        addCells(prefix, Tiles.getGroupMask(groups.getMask(group)), reservationIndex);
+      if (!omitsForeignTiles || isOwnTile(prefix)) {
+        addCells(prefix, Tiles.getGroupMask(groups.getMask(group)), layerMask, startSlot, endSlot);
       }
       return;
     }
     for (long rest = groups.getMask(group); rest != 0; rest &= rest - 1) {
       long path = prefix << CellGroups.GROUP_BITS | Long.numberOfTrailingZeros(rest);
-      if (includesForeignTiles || isOwnTile(tiles.getPathTile(path))) {
-        addCells(tiles.getPathTile(path), tiles.getPathBit(path), reservationIndex);
+      if (!omitsForeignTiles || isOwnTile(tiles.getPathTile(path))) {
+        addCells(tiles.getPathTile(path), tiles.getPathBit(path), layerMask, startSlot, endSlot);
       }
     }
   }
 
-  private void addCells(long tile, long mask, int reservationIndex) {
-    long slot = airspace.getStartSlot(groups.getStartSeconds(reservationIndex));
-    long endSlot = airspace.getEndSlot(groups.getEndSeconds(reservationIndex));
-    long layerMask = groups.getLayerMask(reservationIndex);
-    int firstBand = LayerSlots.getBand(Long.numberOfTrailingZeros(layerMask));
-    // Most reservations lie in one bucket of a tile, and entering the loops costs more than that
-    // box.
-    if (Tiles.getPeriod(slot) == Tiles.getPeriod(endSlot - 1)
-        && slot < endSlot
-        && layerMask != 0
-        && (layerMask & ~LayerSlots.getLayerMask(firstBand)) == 0) {
-      builder.addBox(
-          tile,
-          firstBand,
-          Tiles.getPeriod(slot),
-          Boxes.createBox(
-              mask,
-              LayerSlots.getBandLayers(firstBand, layerMask),
-              Tiles.getSlotOffset(slot),
-              Tiles.getSlotOffset(endSlot - 1)));
-      return;
-    }
-    while (slot < endSlot) {
+  private void addCells(long tile, long mask, long layerMask, long startSlot, long endSlot) {
+    for (long slot = startSlot; slot < endSlot; ) {
       int startOffset = Tiles.getSlotOffset(slot);
       int slotCount = (int) Math.min(endSlot - slot, Tiles.PERIOD_SLOT_COUNT - startOffset);
-      for (long layers = groups.getLayerMask(reservationIndex); layers != 0; ) {
+      for (long layers = layerMask; layers != 0; ) {
         int band = LayerSlots.getBand(Long.numberOfTrailingZeros(layers));
         builder.addBox(
             tile,

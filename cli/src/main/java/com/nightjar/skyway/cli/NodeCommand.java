@@ -96,7 +96,7 @@ final class NodeCommand implements Callable<Integer> {
       paramLabel = "N",
       defaultValue = "${env:SKYWAY_DECIDING_THREADS}",
       description =
-          "The most threads that decide plans, from 1 to 64. A partition uses only one. Default: $$SKYWAY_DECIDING_THREADS, or one for every two processors, up to 4.")
+          "The most threads that decide plans, from 1 to 64. A partition uses only one. Default: $$SKYWAY_DECIDING_THREADS, or 4, but 1 on up to two processors.")
   private @Nullable Integer decidingThreadCount;
 
   @Option(names = "--zone-policy", defaultValue = "${env:SKYWAY_ZONE_POLICY}", hidden = true)
@@ -239,7 +239,9 @@ final class NodeCommand implements Callable<Integer> {
 
   private int selectDecidingThreadCount() {
     if (decidingThreadCount == null) {
-      return Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, DECIDING_THREAD_COUNT);
+      int processorCount = Runtime.getRuntime().availableProcessors();
+      // A further thread runs only while work waits, so it may use a processor that is then free.
+      return processorCount <= 2 ? 1 : DECIDING_THREAD_COUNT;
     }
     UsageException.requireRange("--deciding-threads", decidingThreadCount, 1, 64);
     return decidingThreadCount;

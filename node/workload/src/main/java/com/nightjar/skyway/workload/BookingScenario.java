@@ -9,8 +9,6 @@ import java.util.SplittableRandom;
 
 /** The rush with long routes, recurring bookings, and the bursts of one operator. */
 final class BookingScenario implements Scenario {
-  static final String BURST_OPERATOR = "burst-operator";
-
   private static final double LONG_ROUTE_SHARE = 0.05;
   private static final double RECURRING_SHARE = 0.005;
   private static final int MAX_TRIPLE_COUNT = 10_000;
@@ -61,7 +59,7 @@ final class BookingScenario implements Scenario {
         isBurst ? config.regions().getFirst().name() : country.drawRegion(hub.layout(), random);
     Plan plan =
         Plans.createFlight(
-            isBurst ? BURST_OPERATOR : hub.operator(), "b" + index, 1, 58, reservations);
+            isBurst ? Workload.BURST_OPERATOR : hub.operator(), "b" + index, 1, 58, reservations);
     return new Operation.Submit(atMicros, region, plan, List.of());
   }
 

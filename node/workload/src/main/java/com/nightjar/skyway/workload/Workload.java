@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** An airspace and its operations in rising send time. It is read once, by one thread. */
 public interface Workload extends Closeable {
+  /** The operator that sends the bursts of a generated workload, and nothing else. */
+  String BURST_OPERATOR = "burst-operator";
+
   AirspaceConfig getAirspace();
 
   /** Returns the next operation, or null after the last. */

@@ -149,7 +149,7 @@ final class GeneratedWorkloadTest {
         .hasSize(17)
         .allSatisfy((second, count) -> assertThat(count).isEqualTo(second % 10 == 5 ? 1000 : 400));
     assertThat(operations)
-        .filteredOn(operation -> operation.operator().equals(BookingScenario.BURST_OPERATOR))
+        .filteredOn(operation -> operation.operator().equals(Workload.BURST_OPERATOR))
         .hasSizeBetween(1100, 1300)
         .allMatch(operation -> operation.atMicros() / 1_000_000 % 10 == 5)
         .extracting(Operation::region)

@@ -1,4 +1,5 @@
 package com.nightjar.skyway.replica.partition;
+import org.jspecify.annotations.Nullable;
 
 import com.nightjar.skyway.engine.Attempt;
 import com.nightjar.skyway.model.EncodedPlan;
@@ -17,19 +18,23 @@ final class UnappliedBacklog {
   private static final int ENTRY_OVERHEAD_BYTES = 512;
   private static final long BUCKET_WIDTH = Positions.createPosition(100_000, 0);
 
-  private static final long NO_BUCKET = -1;
+  private static final int CACHE_SIZE = 8;
 
   private static final class Bucket {
+    final long index;
     long entryCount;
     long byteCount;
+
+    Bucket(long index) {
+      this.index = index;
+    }
   }
 
   private final TreeMap<Long, Bucket> bucketByIndex = new TreeMap<>();
 
-  /** The bucket of the last entry, which the next one usually shares, and its value in the map. */
-  private long lastBucketIndex = NO_BUCKET;
+  /** Some values of the map, by the remainder of their index. The streams fill several at once. */
+  private final @Nullable Bucket[] cachedBuckets = new Bucket[CACHE_SIZE];
 
-  private Bucket lastBucket = new Bucket();
   private long entryCount;
   private long byteCount;
   private long deferredByteCount;
@@ -44,12 +49,14 @@ final class UnappliedBacklog {
 
   void addEntry(long position, int payloadBytes) {
     long entryBytes = (long) ENTRY_OVERHEAD_BYTES + payloadBytes;
-    if (position / BUCKET_WIDTH != lastBucketIndex) {
-      lastBucketIndex = position / BUCKET_WIDTH;
-      lastBucket = bucketByIndex.computeIfAbsent(lastBucketIndex, _ -> new Bucket());
+    long index = position / BUCKET_WIDTH;
+    Bucket bucket = cachedBuckets[Math.floorMod(index, CACHE_SIZE)];
+    if (bucket == null || bucket.index != index) {
+      bucket = bucketByIndex.computeIfAbsent(index, Bucket::new);
+      cachedBuckets[Math.floorMod(index, CACHE_SIZE)] = bucket;
     }
-    lastBucket.entryCount++;
-    lastBucket.byteCount += entryBytes;
+    bucket.entryCount++;
+    bucket.byteCount += entryBytes;
     entryCount++;
     byteCount += entryBytes;
   }
@@ -59,7 +66,7 @@ final class UnappliedBacklog {
       Bucket bucket = bucketByIndex.pollFirstEntry().getValue();
       entryCount -= bucket.entryCount;
       byteCount -= bucket.byteCount;
-      lastBucketIndex = NO_BUCKET;
+      cachedBuckets[Math.floorMod(bucket.index, CACHE_SIZE)] = null;
     }
   }
 

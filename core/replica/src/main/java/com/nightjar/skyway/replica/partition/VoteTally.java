@@ -1,4 +1,5 @@
 package com.nightjar.skyway.replica.partition;
+import java.util.function.Predicate;
 
 import com.nightjar.skyway.engine.Attempt;
 import com.nightjar.skyway.engine.Engine;
@@ -31,7 +32,7 @@ final class VoteTally {
   private final Engine engine;
   private final Counters counters;
   private final Consumer<Attempt> onAllCommitted;
-  private final TreeMap<AttemptKey, SharedAttempt> attempts = new TreeMap<>();
+  private final SharedAttemptTable attempts = new SharedAttemptTable();
   private final TreeMap<AttemptKey, SharedAttempt> deferredAttempts = new TreeMap<>();
   private final List<SharedAttempt> changedAttempts = new ArrayList<>();
 
@@ -52,7 +53,7 @@ final class VoteTally {
   }
 
   @Nullable SharedAttempt findAttempt(AttemptKey key) {
-    SharedAttempt shared = attempts.get(key);
+    SharedAttempt shared = attempts.findAttempt(key);
     return shared != null ? shared : deferredAttempts.get(key);
   }
 
@@ -62,14 +63,14 @@ final class VoteTally {
         : null;
   }
 
-  /** Returns the attempts that are not deferred, in position order. */
-  Iterable<SharedAttempt> listAttempts() {
-    return attempts.values();
+  /** See {@link SharedAttemptTable#visitAttempts}. It omits the deferred attempts. */
+  void visitAttempts(Predicate<SharedAttempt> visitor) {
+    attempts.visitAttempts(visitor);
   }
 
   /** Registers an attempt whose entry is expected in {@code stream}. */
   SharedAttempt registerAttempt(AttemptKey key, int stream) {
-    return attempts.computeIfAbsent(key, _ -> new SharedAttempt(key, stream));
+    return attempts.getOrCreateAttempt(key, stream);
   }
 
   /** Registers this shard's entry. The caller then calls {@link #updateEngine}. */
@@ -178,7 +179,7 @@ final class VoteTally {
 
   /** Keeps a shared attempt until {@link #removeDeferredAttempt}. */
   void deferAttempt(Attempt attempt) {
-    SharedAttempt shared = attempts.remove(createKey(attempt));
+    SharedAttempt shared = attempts.removeAttempt(createKey(attempt));
     if (shared != null) {
       deferredAttempts.put(shared.key, shared);
     }
@@ -192,9 +193,7 @@ final class VoteTally {
   }
 
   void removeAppliedAttempts(long appendPosition) {
-    while (!attempts.isEmpty() && attempts.firstKey().position() <= appendPosition) {
-      markRemoved(attempts.pollFirstEntry().getValue());
-    }
+    attempts.removeThrough(appendPosition, VoteTally::markRemoved);
   }
 
   /** Records the final outcome: a verdict, or null if the attempt is dropped. */

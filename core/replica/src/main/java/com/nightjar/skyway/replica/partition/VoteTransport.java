@@ -79,6 +79,10 @@ final class VoteTransport {
    */
   private long lastPostedMicros;
 
+  // What the current search for late votes may still do.
+  private int remainingRequestCount;
+  private int remainingScanCount;
+
   VoteTransport(
       ReplicaConfig config,
       int partition,
@@ -223,22 +227,19 @@ final class VoteTransport {
   }
 
   private void requestLateVotes(long nowMicros) {
-    int requestCount = 0;
-    int scannedCount = 0;
-    for (SharedAttempt shared : tally.listAttempts()) {
+    remainingRequestCount = MAX_REQUESTS_PER_INTERVAL;
+    remainingScanCount = MAX_SCANNED_ATTEMPTS_PER_INTERVAL;
+    tally.visitAttempts(shared -> {
       if (!shared.isFinal
           && shared.attempt != null
           && lastPostedMicros - shared.entryPostedMicros >= REQUEST_INTERVAL_MICROS
           && nowMicros >= shared.nextRequestMicros) {
         shared.nextRequestMicros = nowMicros + REQUEST_INTERVAL_MICROS;
         requestMissingVotes(shared, true);
-        requestCount++;
+        remainingRequestCount--;
       }
-      if (requestCount == MAX_REQUESTS_PER_INTERVAL
-          || ++scannedCount == MAX_SCANNED_ATTEMPTS_PER_INTERVAL) {
-        return;
-      }
-    }
+      return remainingRequestCount > 0 && --remainingScanCount > 0;
+    });
   }
 
   /** Returns whether the entry has arrived or can no longer arrive. */

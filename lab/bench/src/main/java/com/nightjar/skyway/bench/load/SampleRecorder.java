@@ -1,4 +1,5 @@
 package com.nightjar.skyway.bench.load;
+import com.nightjar.skyway.workload.Workload;
 
 import com.nightjar.skyway.checker.HistoryEntry;
 import com.nightjar.skyway.checker.Outcome;
@@ -115,6 +116,9 @@ final class SampleRecorder {
   private static String getKind(Operation operation) {
     if (!(operation instanceof Operation.Submit submit)) {
       return "read";
+    }
+    if (submit.plan().operator().equals(Workload.BURST_OPERATOR)) {
+      return "burst";
     }
     if (!submit.plan().constraints().isEmpty()) {
       return "constraint";

@@ -158,6 +158,9 @@ final class AttemptApplier {
       directory.history.addIndexRecord(
           IndexRecordCodec.finishRecord(
               plan, directory.plans.getOperatorHash(attempt.handle), attempt.packedFootprint));
+      if (plan.verdict().status() == Status.ADMITTED) {
+        directory.history.addZoneHint(attempt.zoneHint);
+      }
     }
     directory.attempts.setAttempt(attempt.handle, null);
     if (!attempt.targets.isEmpty() && plan.verdict().status() == Status.ADMITTED) {

@@ -1,4 +1,5 @@
 package com.nightjar.skyway.engine;
+import com.nightjar.skyway.model.ZoneHints;
 
 import com.nightjar.skyway.engine.index.Area;
 import com.nightjar.skyway.engine.index.PlanTable;
@@ -91,6 +92,8 @@ final class TrackedAttempt implements Attempt, Comparable<TrackedAttempt> {
 
   /** The result of {@link IndexRecordCodec#packFootprint}, from the indexing on. */
   long @Nullable [] packedFootprint;
+
+  long zoneHint = ZoneHints.NONE;
 
   /** One bit for each rule whose guard failed or was not evaluated during indexing. */
   int candidateRuleMask;

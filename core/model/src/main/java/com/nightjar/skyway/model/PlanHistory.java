@@ -22,4 +22,7 @@ public interface PlanHistory {
    * Offers the {@link IndexRecords} of the last plan that was applied in order, for a later load.
    */
   default void addIndexRecord(long[] words) {}
+
+  /** Offers the {@link ZoneHints} of the last plan that was applied in order, which is admitted. */
+  default void addZoneHint(long hint) {}
 }

@@ -35,8 +35,14 @@ public final class Zones {
 
   /** Returns the zone of {@code cell}. Zones sort along H3's hierarchical curve. */
   public static int getCellZone(long cell) {
-    int resolution = getZoneResolution(Cells.getResolution(cell));
-    return (int) Cells.getPath(cell, resolution)
+    int resolution = Cells.getResolution(cell);
+    return getPathZone(Cells.getPath(cell, resolution), resolution);
+  }
+
+  /** Returns the zone of the cell with this {@link Cells#getPath} at {@code cellResolution}. */
+  public static int getPathZone(long path, int cellResolution) {
+    int resolution = getZoneResolution(cellResolution);
+    return (int) (path >>> Cells.DIGIT_BITS * (cellResolution - resolution))
         << Cells.DIGIT_BITS * (ZONE_RESOLUTION - resolution);
   }
 

@@ -24,6 +24,8 @@ final class BatchBuffers {
    */
   final LongArrayList signatures = new LongArrayList();
 
+  final HintedFlights hintedFlights = new HintedFlights();
+
   final RecordBuffer indexRecords = new RecordBuffer();
 
   private final List<byte[]> pages = new ArrayList<>(List.of(new byte[MIN_PAGE_BYTES]));
@@ -51,6 +53,7 @@ final class BatchBuffers {
     pageOffset = 0;
     blockIndexes.clearTable();
     signatures.clear();
+    hintedFlights.clearFlights();
     indexRecords.clearBuffer();
     replacements.clearTable();
   }

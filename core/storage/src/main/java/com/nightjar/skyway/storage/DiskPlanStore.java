@@ -349,6 +349,11 @@ public final class DiskPlanStore implements PlanStore, Closeable {
   }
 
   @Override
+  public void addZoneHint(long hint) {
+    orderedPlans.getOpenBatch().addZoneHint(hint);
+  }
+
+  @Override
   public void addIndexRecord(long[] words) {
     orderedPlans.getOpenBatch().getIndexRecords().addRecord(words);
   }

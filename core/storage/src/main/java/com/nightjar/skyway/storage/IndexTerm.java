@@ -1,4 +1,5 @@
 package com.nightjar.skyway.storage;
+import com.nightjar.skyway.model.ZoneHints;
 
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.PlanCodec;
@@ -33,7 +34,7 @@ public record IndexTerm(long key, long signature, boolean isLabel) {
   private static final long FNV_OFFSET_BASIS = 0xcbf29ce484222325L;
   private static final long FNV_PRIME = 0x100000001b3L;
 
-  static final long DAY_SECONDS = 86_400;
+  static final long DAY_SECONDS = ZoneHints.DAY_SECONDS;
   private static final int SIGNATURE_BIT_COUNT = 8;
   private static final long REPLACEMENT_SIGNATURE = selectBits(combineHash(WITHDRAWAL, 0));
 
@@ -98,10 +99,10 @@ public record IndexTerm(long key, long signature, boolean isLabel) {
   }
 
   /** Returns a 64-bit Bloom filter of the terms that follow from a plan's header and verdict. */
-  static long computeSignature(DecidedPlan plan, boolean hasTargets) {
+  static long computeSignature(DecidedPlan plan, long operatorHash, boolean hasTargets) {
     Status status = plan.verdict().status();
     return selectBits(combineHash(plan.getId().prefix() & PlanId.REFERENCE_MASK, 0))
-        | selectBits(getOperatorKey(hashOperator(plan.plan().content())))
+        | selectBits(getOperatorKey(operatorHash))
         | (status == Status.ADMITTED ? 0 : ofStatus(status, null).signature)
         | (hasTargets ? REPLACEMENT_SIGNATURE : 0);
   }
@@ -136,9 +137,13 @@ public record IndexTerm(long key, long signature, boolean isLabel) {
     return Math.floorDiv(unixSeconds, DAY_SECONDS);
   }
 
+  static long getDayKey(long baseKey, long day) {
+    return combineHash(baseKey, day);
+  }
+
   static void visitDayKeys(long baseKey, long startSeconds, long endSeconds, LongConsumer visitor) {
     for (long day = getDay(startSeconds); day * DAY_SECONDS < endSeconds; day++) {
-      visitor.accept(combineHash(baseKey, day));
+      visitor.accept(getDayKey(baseKey, day));
     }
   }
 

@@ -1,4 +1,5 @@
 package com.nightjar.skyway.storage;
+import com.nightjar.skyway.model.ZoneHints;
 
 import com.nightjar.skyway.model.BinaryWriter;
 import com.nightjar.skyway.model.DecidedPlan;
@@ -49,6 +50,11 @@ final class PlanBatch {
   private long excludedPosition;
   private long byteCount;
 
+  // The fields of the last plan that a hint needs.
+  private long lastOperatorHash;
+  private long lastEndSeconds;
+  private int lastHomeZone;
+
   /**
    * Creates an empty batch for plans above {@code after}, where the summary is {@code baseSummary}.
    */
@@ -76,9 +82,12 @@ final class PlanBatch {
     }
     openBlock.writeSized(plan, DecidedPlan::writeTo);
     List<PlanId> targets = PlanCodec.decodeTargets(plan.plan().content());
+    lastOperatorHash = IndexTerm.hashOperator(plan.plan().content());
+    lastEndSeconds = PlanCodec.decodeLatestEndSeconds(plan.plan().content());
+    lastHomeZone = plan.getId().getHomeZone();
     buffers.signatures.addLong(plan.position());
-    buffers.signatures.addLong(IndexTerm.computeSignature(plan, !targets.isEmpty()));
-    openLatestEndSeconds = Math.max(openLatestEndSeconds, PlanCodec.decodeLatestEndSeconds(plan.plan().content()));
+    buffers.signatures.addLong(IndexTerm.computeSignature(plan, lastOperatorHash, !targets.isEmpty()));
+    openLatestEndSeconds = Math.max(openLatestEndSeconds, lastEndSeconds);
     if (isHomePlan.test(plan.getId())) {
       summary = summary.addPlan(plan, targets);
     }
@@ -152,6 +161,18 @@ final class PlanBatch {
   /** Records the position of a plan that the last plan replaces. */
   void addPositionHint(PlanId target, long position) {
     buffers.replacements.setTargetPosition(target, position, lastPlanPosition);
+  }
+
+  /** Records the {@link ZoneHints} of the last plan. */
+  void addZoneHint(long hint) {
+    if (hint != ZoneHints.NONE) {
+      buffers.hintedFlights.addFlight(lastPlanPosition, lastOperatorHash, lastEndSeconds, lastHomeZone, hint);
+    }
+  }
+
+  /** Only the thread that appends uses them, until the batch is split. */
+  HintedFlights getHintedFlights() {
+    return buffers.hintedFlights;
   }
 
   /** Returns the position of a plan, or {@link PlanIndex#NO_POSITION}. */

@@ -1,4 +1,6 @@
 package com.nightjar.skyway.storage;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 
 import com.nightjar.skyway.model.BinaryReader;
 import com.nightjar.skyway.model.BinaryWriter;
@@ -92,6 +94,18 @@ final class PlanBlock {
       }
     }
     return true;
+  }
+
+  /** Tests each plan's position, and decodes and visits the plan if {@code isDecoded} accepts it. */
+  void visitPlans(LongPredicate isDecoded, Consumer<DecidedPlan> visitor) {
+    ByteBuffer buffer = ByteBuffer.wrap(bytes);
+    for (int offset = findFirstOffset(); offset < endOffset; ) {
+      int startOffset = offset + Integer.BYTES;
+      offset = startOffset + buffer.getInt(offset);
+      if (isDecoded.test(buffer.getLong(startOffset))) {
+        visitor.accept(DecidedPlan.readFrom(new BinaryReader(bytes, startOffset, offset)));
+      }
+    }
   }
 
   void visitIds(IdVisitor visitor) {

@@ -16,11 +16,13 @@ final class PostingCollector {
 
   private final PlanStore store;
   private final RecentOperators recentOperators = new RecentOperators();
+  private int flightIndex;
 
   PostingCollector(PlanStore store) {
     this.store = store;
   }
 
+  /** {@code batch} is split, so all its blocks are closed. */
   Postings collectPostings(PlanBatch batch) {
     Map<PlanId, Long> positionByTarget = new HashMap<>();
     batch
@@ -41,9 +43,23 @@ final class PostingCollector {
                   ? stub.decided()
                   : plan;
             });
-    batch.scanLivePlans(
-        Long.MIN_VALUE, plan -> recentOperators.addPlan(plan.position(), postings.addPlan(plan)));
+    HintedFlights flights = batch.getHintedFlights();
+    flightIndex = 0;
+    for (PlanBatch.Block block : batch.getBlocks()) {
+      block.plans().visitPlans(
+          position -> !addHintedFlight(position, flights, postings),
+          plan -> recentOperators.addPlan(plan.position(), postings.addPlan(plan)));
+    }
     return postings;
+  }
+
+  /** Returns false if the plan at {@code position} has no hint. */
+  private boolean addHintedFlight(long position, HintedFlights flights, Postings postings) {
+    if (!flights.hasPosition(flightIndex, position)) {
+      return false;
+    }
+    recentOperators.addPlan(position, postings.addFlight(position, flights, flightIndex++));
+    return true;
   }
 
   /** Indexes a store of format 1. After a crash it starts again. */

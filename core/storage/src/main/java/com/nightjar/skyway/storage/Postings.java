@@ -1,4 +1,5 @@
 package com.nightjar.skyway.storage;
+import java.util.function.LongConsumer;
 
 import com.nightjar.skyway.model.BinaryReader;
 import com.nightjar.skyway.model.BinaryWriter;
@@ -48,19 +49,26 @@ final class Postings {
   private final List<ListBuilder> lists = new ArrayList<>();
   private final Long2ObjectHashMap<ListBuilder> lastListByKey =
       new Long2ObjectHashMap<>(1 << 12, 0.4f);
+  private final LongConsumer keyVisitor = this::addKey;
   private long planPosition;
   private final TermExtractor extractor;
 
   /** See {@link TermExtractor} for the arguments. */
   Postings(
       ToLongFunction<PlanId> findOperatorKey, Function<PlanId, @Nullable DecidedPlan> findTarget) {
-    extractor = new TermExtractor(findOperatorKey, findTarget, this::addKey);
+    extractor = new TermExtractor(findOperatorKey, findTarget, keyVisitor);
   }
 
   /** Adds a plan, in any order of positions, and returns the key of its operator. */
   long addPlan(DecidedPlan plan) {
     planPosition = plan.position();
     return extractor.visitKeys(plan);
+  }
+
+  /** Like {@link #addPlan}, for the flight at {@code index} of {@code flights}. */
+  long addFlight(long position, HintedFlights flights, int index) {
+    planPosition = position;
+    return flights.visitKeys(index, keyVisitor);
   }
 
   /** Returns the lists in the unsigned order of their keys, and then of their positions. */

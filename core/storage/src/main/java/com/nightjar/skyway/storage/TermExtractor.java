@@ -1,4 +1,5 @@
 package com.nightjar.skyway.storage;
+import com.nightjar.skyway.model.ZoneHints;
 
 import com.nightjar.skyway.model.CellGroups;
 import com.nightjar.skyway.model.Cells;
@@ -17,13 +18,10 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the keys of each plan's {@link IndexTerm}s, apart from its label. It runs for every stored
- * plan, so it creates no object for a reservation or a flight's term.
+ * Finds the keys of each plan's {@link IndexTerm}s, apart from its label. It runs for many stored
+ * plans, so it creates no object for a reservation or a flight's term.
  */
 final class TermExtractor {
-
-  /** From this resolution on, the cells of one group lie in one zone. */
-  private static final int MIN_GROUPED_RESOLUTION = 2;
 
   private final ToLongFunction<PlanId> findOperatorKey;
   private final Function<PlanId, @Nullable DecidedPlan> findTarget;
@@ -94,14 +92,14 @@ final class TermExtractor {
     long lastZonePath = -1;
     long previousZonePath = -1;
     for (int group = startGroup; group < endGroup; group++) {
-      long mask = resolution < MIN_GROUPED_RESOLUTION ? groups.getMask(group) : 1;
+      long mask = resolution < ZoneHints.MIN_GROUPED_RESOLUTION ? groups.getMask(group) : 1;
       do {
         long path =
             groups.getPrefix(group) << CellGroups.GROUP_BITS | Long.numberOfTrailingZeros(mask);
         if (path >>> zoneShift != lastZonePath && path >>> zoneShift != previousZonePath) {
           previousZonePath = lastZonePath;
           lastZonePath = path >>> zoneShift;
-          int zone = Zones.getCellZone(Cells.createCell(path, resolution));
+          int zone = Zones.getPathZone(path, resolution);
           IndexTerm.visitDayKeys(IndexTerm.getFlightsKey(zone), startSeconds, endSeconds, visitor);
         }
         mask &= mask - 1;

@@ -1,4 +1,14 @@
 package com.nightjar.skyway.storage;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.ArrayList;
+import java.util.Random;
+import com.nightjar.skyway.model.ZoneHints;
+import com.nightjar.skyway.model.StateSummary;
+import com.nightjar.skyway.model.ShardMap;
+import com.nightjar.skyway.model.EncodedPlan;
+import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.CellGroups;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -46,5 +56,46 @@ class TermExtractorTest {
 
     assertThat(keys)
         .containsExactlyInAnyOrderElementsOf(expectedTerms.stream().map(IndexTerm::key).toList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"acme", "münchen-air", "空"})
+  void hintedFlightsHaveSameKeysAsDecodedOnes(String operator) {
+    Random random = new Random(1);
+    List<Long> cells = Cells.H3.gridDisk(Cells.H3.latLngToCell(32.8, -96.8, 9), 25);
+    int hintCount = 0;
+    for (int position = 1; position <= 500; position++) {
+      List<Reservation> reservations = new ArrayList<>();
+      for (int count = random.nextInt(1, 7); count > 0; count--) {
+        long startSeconds = DAY_SECONDS + 60L * random.nextInt(-6, 2);
+        reservations.add(
+            new Reservation(
+                CellSet.of(cells.get(random.nextInt(cells.size()))),
+                1,
+                Window.ofSeconds(startSeconds, startSeconds + 60L * random.nextInt(1, 3))));
+      }
+      EncodedPlan plan =
+          PlanCodec.encodePlan(
+              new Plan(operator, "a", 1, 60, false, reservations, List.of(), List.of()),
+              TestPlans.AIRSPACE);
+      DecidedPlan decided = TestPlans.decidePlan(plan, position, Verdict.ADMITTED);
+      Set<Long> decodedKeys = new HashSet<>();
+      new TermExtractor(_ -> 0, _ -> null, decodedKeys::add).visitKeys(decided);
+      assertThat(decodedKeys).contains(IndexTerm.ofOperator(operator).key());
+
+      CellGroups groups = new CellGroups();
+      PlanCodec.decodeEffects(plan.content(), groups);
+      PlanBatch batch =
+          new PlanBatch(ShardMap.createHashed(1, TestPlans.AIRSPACE), 0, 0, StateSummary.EMPTY);
+      batch.appendPlan(decided);
+      batch.addZoneHint(ZoneHints.createHint(plan.id(), groups));
+      if (batch.getHintedFlights().hasPosition(0, decided.position())) {
+        Set<Long> hintedKeys = new HashSet<>();
+        batch.getHintedFlights().visitKeys(0, hintedKeys::add);
+        assertThat(hintedKeys).isEqualTo(decodedKeys);
+        hintCount++;
+      }
+    }
+    assertThat(hintCount).isBetween(100, 400);
   }
 }

@@ -1,4 +1,6 @@
 package com.nightjar.skyway.engine.index;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.ZoneHints;
 
 import com.nightjar.skyway.engine.corridor.Clause;
 import com.nightjar.skyway.model.Airspace;
@@ -28,6 +30,7 @@ public final class FootprintBuilder {
   private int lastZone = -1;
   private boolean isLastZoneOwn;
   private boolean mayHaveForeignZone;
+  private boolean hasOnlyReservations;
 
   @SuppressWarnings("UnusedVariable") // The stores keep the compiler from removing the prefetches.
   private long prefetchSum;
@@ -65,6 +68,7 @@ public final class FootprintBuilder {
       EncodedPlan encodedPlan, int handle, boolean hasNetworkZone, boolean hasForeignZone) {
     mayHaveForeignZone = hasForeignZone;
     PlanCodec.Effects plan = PlanCodec.decodeEffects(encodedPlan.content(), groups);
+    hasOnlyReservations = plan.constraints().isEmpty() && plan.replaces().isEmpty() && !encodedPlan.id().isChange();
     for (int index = 0, group = 0; index < groups.getReservationCount(); index++) {
       addReservation(index, group, hasForeignZone && !hasNetworkZone);
       group = groups.getEndGroup(index);
@@ -95,6 +99,11 @@ public final class FootprintBuilder {
         plan.replaces(),
         plan.options(),
         encodedPlan.content());
+  }
+
+  /** Returns the {@link ZoneHints} of the plan {@code id}, whose footprint was the last. */
+  public long createZoneHint(PlanId id) {
+    return hasOnlyReservations ? ZoneHints.createHint(id, groups) : ZoneHints.NONE;
   }
 
   private boolean isOwnTile(long tile) {

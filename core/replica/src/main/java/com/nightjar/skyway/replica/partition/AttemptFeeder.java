@@ -30,6 +30,12 @@ final class AttemptFeeder {
   /** The entries that are neither committed nor discarded. */
   private final Long2ObjectHashMap<Attempt> entriesById = new Long2ObjectHashMap<>();
 
+  /** The commits of the present batch of events. */
+  private final List<Attempt> newCommits = new ArrayList<>();
+
+  @SuppressWarnings("UnusedVariable") // The stores keep the compiler from removing the prefetches.
+  private long prefetchSum;
+
   /** The committed entries that may be above the generation's end, and would then be void. */
   private final PriorityQueue<Attempt> withheldCommits =
       new PriorityQueue<>(Comparator.comparingLong(Attempt::getPosition));
@@ -74,22 +80,40 @@ final class AttemptFeeder {
     }
   }
 
+  /** Records a commit, which {@link #releaseCommits} passes on. */
   void commitEntry(long entryId) {
     Attempt attempt = entriesById.remove(entryId);
-    if (attempt != null && mayCommit(attempt)) {
-      commitAttempt(attempt);
-    } else if (attempt != null) {
-      withheldCommits.add(attempt);
+    if (attempt != null) {
+      newCommits.add(attempt);
     }
   }
 
-  /** Passes on the withheld commits that the gate now allows, and returns whether there was any. */
+  /** Passes on the commits that the gate now allows, and returns whether there was any. */
   boolean releaseCommits() {
-    int withheldCount = withheldCommits.size();
-    while (!withheldCommits.isEmpty() && mayCommit(withheldCommits.element())) {
+    if (newCommits.isEmpty() && withheldCommits.isEmpty()) {
+      return false;
+    }
+    long maxPosition = gate.getMaxCommitPosition();
+    int commitCount = newCommits.size() + withheldCommits.size();
+    // The attempts have left the cache since their entries, and a short loop overlaps the misses.
+    long sum = 0;
+    for (int index = 0; index < newCommits.size(); index++) {
+      sum += newCommits.get(index).getPlan().id().hashLow();
+    }
+    prefetchSum = sum;
+    for (int index = 0; index < newCommits.size(); index++) {
+      Attempt attempt = newCommits.get(index);
+      if (attempt.getPosition() <= maxPosition) {
+        commitAttempt(attempt);
+      } else {
+        withheldCommits.add(attempt);
+      }
+    }
+    newCommits.clear();
+    while (!withheldCommits.isEmpty() && withheldCommits.element().getPosition() <= maxPosition) {
       commitAttempt(withheldCommits.remove());
     }
-    return withheldCommits.size() < withheldCount;
+    return withheldCommits.size() < commitCount;
   }
 
   /** Returns whether a client of this node may wait for the verdict of a committed attempt. */
@@ -99,10 +123,6 @@ final class AttemptFeeder {
       awaitedAttempts.remove();
     }
     return !awaitedAttempts.isEmpty();
-  }
-
-  private boolean mayCommit(Attempt attempt) {
-    return attempt.getPosition() <= gate.getMaxCommitPosition();
   }
 
   /** Adds and commits an attempt from this node's store or a peer's, unless the engine has it. */

@@ -94,9 +94,6 @@ final class AttemptScheduler {
         new TrackedAttempt(position, plan, preamble.replaces(), handle, zones, isShared, airspace);
     directory.attempts.setAttempt(handle, attempt);
     statistics.recordAdded();
-    if (position - positions.indexedPosition > MAX_UNCOUNTED_LEAD) {
-      statistics.recordExcessBytes(attempt);
-    }
     if (plan.id().isChange()) {
       attempt.candidateRuleMask = Evaluator.ALL_RULES;
       attempt.path = Evidence.Path.RESIDUE;
@@ -126,6 +123,13 @@ final class AttemptScheduler {
       duplicateAttempts.add(attempt);
     }
     return attempt;
+  }
+
+  /** Counts the memory that a new attempt will need, if it may wait for long. */
+  void countFootprint(TrackedAttempt attempt) {
+    if (attempt.position - positions.indexedPosition > MAX_UNCOUNTED_LEAD) {
+      statistics.recordExcessBytes(attempt);
+    }
   }
 
   void prefetchAttempts(List<TrackedAttempt> attempts) {

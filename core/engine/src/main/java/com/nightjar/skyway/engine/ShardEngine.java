@@ -137,6 +137,7 @@ final class ShardEngine implements Engine {
   public TrackedAttempt addAttempt(long position, EncodedPlan plan, int[] zones, boolean isShared) {
     positions.requireAboveAppendPosition(position);
     TrackedAttempt attempt = scheduler.registerAttempt(position, plan, zones, isShared);
+    scheduler.countFootprint(attempt);
     indexer.enqueueAttempt(attempt);
     addedCount++;
     return attempt;

@@ -1,5 +1,4 @@
 package com.nightjar.skyway.engine;
-import com.nightjar.skyway.model.ZoneHints;
 
 import com.nightjar.skyway.engine.index.Area;
 import com.nightjar.skyway.engine.index.PlanTable;
@@ -11,6 +10,7 @@ import com.nightjar.skyway.model.Evidence;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Verdict;
+import com.nightjar.skyway.model.ZoneHints;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

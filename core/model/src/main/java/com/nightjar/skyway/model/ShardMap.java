@@ -1,7 +1,7 @@
 package com.nightjar.skyway.model;
-import java.util.Arrays;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
@@ -82,7 +82,8 @@ public final class ShardMap {
     this.rangePartitions = convertToArray(rangePartitions);
     this.networkZones = convertToArray(networkZones);
     firstRangeByPrefix = new int[firstZones.isEmpty() ? 0 : PREFIX_COUNT];
-    Arrays.setAll(firstRangeByPrefix, prefix -> searchRange(prefix << PREFIX_SHIFT, 0, firstZones.size()));
+    Arrays.setAll(
+        firstRangeByPrefix, prefix -> searchRange(prefix << PREFIX_SHIFT, 0, firstZones.size()));
   }
 
   /** Creates a map with one partition, and at most one range, for each shard. */

@@ -48,7 +48,8 @@ public final class ZoneHints {
   }
 
   private static int getZone(CellGroups groups, int group) {
-    return Zones.getPathZone(groups.getPrefix(group) << CellGroups.GROUP_BITS, groups.getResolution());
+    return Zones.getPathZone(
+        groups.getPrefix(group) << CellGroups.GROUP_BITS, groups.getResolution());
   }
 
   private static boolean isInOneDay(CellGroups groups) {

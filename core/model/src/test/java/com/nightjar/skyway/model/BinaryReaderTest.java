@@ -31,6 +31,7 @@ class BinaryReaderTest {
     byte[] bytes = new byte[12];
     Arrays.fill(bytes, 0, 10, (byte) -1);
 
-    assertThatThrownBy(new BinaryReader(bytes)::readVarint).isInstanceOf(MalformedDataException.class);
+    assertThatThrownBy(new BinaryReader(bytes)::readVarint)
+        .isInstanceOf(MalformedDataException.class);
   }
 }

@@ -28,10 +28,13 @@ class ShardMapTest {
 
   @Test
   void findsTheRangeOfZonesBesideBordersOfRangesAndPrefixes() {
-    List<Integer> firstZones = List.of(5, 4095, 4096, 4097, 12_288, 20_000, (1 << 25) - 4096, (1 << 25) - 1);
+    List<Integer> firstZones =
+        List.of(5, 4095, 4096, 4097, 12_288, 20_000, (1 << 25) - 4096, (1 << 25) - 1);
     ShardMap rangeMap = new ShardMap(firstZones.size() + 1, firstZones, List.of());
     IntStream.concat(IntStream.range(0, 30_000), IntStream.range((1 << 25) - 10_000, 1 << 25))
-        .forEach(zone -> assertThat(rangeMap.getPartition(zone)).isEqualTo(firstZones.stream().filter(first -> first <= zone).count()));
+        .forEach(zone ->
+            assertThat(rangeMap.getPartition(zone))
+                .isEqualTo(firstZones.stream().filter(first -> first <= zone).count()));
   }
 
   @Test

@@ -4,7 +4,9 @@ import com.nightjar.skyway.model.ZoneHints;
 import java.util.function.LongConsumer;
 import org.agrona.collections.LongArrayList;
 
-/** The plans of a batch that have {@link ZoneHints}, in position order, with what their terms need. */
+/**
+ * The plans of a batch that have {@link ZoneHints}, in position order, with what their terms need.
+ */
 final class HintedFlights {
   // The words of a flight.
   private static final int POSITION = 0;
@@ -35,7 +37,8 @@ final class HintedFlights {
     int secondZone = ZoneHints.getSecondZone(getWord(index, HINT));
     int thirdZone = ZoneHints.getThirdZone(getWord(index, HINT));
     visitor.accept(operatorKey);
-    visitor.accept(IndexTerm.getDayKey(IndexTerm.getOperatorFlightsKey(getWord(index, OPERATOR_HASH)), day));
+    visitor.accept(
+        IndexTerm.getDayKey(IndexTerm.getOperatorFlightsKey(getWord(index, OPERATOR_HASH)), day));
     visitor.accept(IndexTerm.getDayKey(IndexTerm.getFlightsKey(homeZone), day));
     if (secondZone != homeZone) {
       visitor.accept(IndexTerm.getDayKey(IndexTerm.getFlightsKey(secondZone), day));

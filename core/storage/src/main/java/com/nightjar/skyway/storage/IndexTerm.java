@@ -1,11 +1,11 @@
 package com.nightjar.skyway.storage;
-import com.nightjar.skyway.model.ZoneHints;
 
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Window;
+import com.nightjar.skyway.model.ZoneHints;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -67,7 +67,8 @@ public record IndexTerm(long key, long signature, boolean isLabel) {
    * Returns the terms of an operator's admitted flights, one for each UTC day of {@code window}.
    */
   public static List<IndexTerm> listFlightTerms(String operator, Window window) {
-    return listDayTerms(getOperatorFlightsKey(hashText(operator)), ofOperator(operator).signature, window);
+    return listDayTerms(
+        getOperatorFlightsKey(hashText(operator)), ofOperator(operator).signature, window);
   }
 
   /**

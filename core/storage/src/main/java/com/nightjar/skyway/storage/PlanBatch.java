@@ -1,5 +1,4 @@
 package com.nightjar.skyway.storage;
-import com.nightjar.skyway.model.ZoneHints;
 
 import com.nightjar.skyway.model.BinaryWriter;
 import com.nightjar.skyway.model.DecidedPlan;
@@ -8,6 +7,7 @@ import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.StateSummary;
 import com.nightjar.skyway.model.Status;
+import com.nightjar.skyway.model.ZoneHints;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -86,7 +86,8 @@ final class PlanBatch {
     lastEndSeconds = PlanCodec.decodeLatestEndSeconds(plan.plan().content());
     lastHomeZone = plan.getId().getHomeZone();
     buffers.signatures.addLong(plan.position());
-    buffers.signatures.addLong(IndexTerm.computeSignature(plan, lastOperatorHash, !targets.isEmpty()));
+    buffers.signatures.addLong(
+        IndexTerm.computeSignature(plan, lastOperatorHash, !targets.isEmpty()));
     openLatestEndSeconds = Math.max(openLatestEndSeconds, lastEndSeconds);
     if (isHomePlan.test(plan.getId())) {
       summary = summary.addPlan(plan, targets);
@@ -166,7 +167,8 @@ final class PlanBatch {
   /** Records the {@link ZoneHints} of the last plan. */
   void addZoneHint(long hint) {
     if (hint != ZoneHints.NONE) {
-      buffers.hintedFlights.addFlight(lastPlanPosition, lastOperatorHash, lastEndSeconds, lastHomeZone, hint);
+      buffers.hintedFlights.addFlight(
+          lastPlanPosition, lastOperatorHash, lastEndSeconds, lastHomeZone, hint);
     }
   }
 

@@ -1,6 +1,4 @@
 package com.nightjar.skyway.storage;
-import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 
 import com.nightjar.skyway.model.BinaryReader;
 import com.nightjar.skyway.model.BinaryWriter;
@@ -11,6 +9,8 @@ import com.nightjar.skyway.model.StateSummary;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -96,7 +96,9 @@ final class PlanBlock {
     return true;
   }
 
-  /** Tests each plan's position, and decodes and visits the plan if {@code isDecoded} accepts it. */
+  /**
+   * Tests each plan's position, and decodes and visits the plan if {@code isDecoded} accepts it.
+   */
   void visitPlans(LongPredicate isDecoded, Consumer<DecidedPlan> visitor) {
     ByteBuffer buffer = ByteBuffer.wrap(bytes);
     for (int offset = findFirstOffset(); offset < endOffset; ) {

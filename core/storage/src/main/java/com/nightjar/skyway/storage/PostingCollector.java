@@ -46,9 +46,11 @@ final class PostingCollector {
     HintedFlights flights = batch.getHintedFlights();
     flightIndex = 0;
     for (PlanBatch.Block block : batch.getBlocks()) {
-      block.plans().visitPlans(
-          position -> !addHintedFlight(position, flights, postings),
-          plan -> recentOperators.addPlan(plan.position(), postings.addPlan(plan)));
+      block
+          .plans()
+          .visitPlans(
+              position -> !addHintedFlight(position, flights, postings),
+              plan -> recentOperators.addPlan(plan.position(), postings.addPlan(plan)));
     }
     return postings;
   }

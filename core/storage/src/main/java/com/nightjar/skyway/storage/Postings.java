@@ -1,5 +1,4 @@
 package com.nightjar.skyway.storage;
-import java.util.function.LongConsumer;
 
 import com.nightjar.skyway.model.BinaryReader;
 import com.nightjar.skyway.model.BinaryWriter;
@@ -9,6 +8,7 @@ import com.nightjar.skyway.model.Positions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.ToLongFunction;
 import org.agrona.collections.Long2ObjectHashMap;

@@ -1,5 +1,4 @@
 package com.nightjar.skyway.storage;
-import com.nightjar.skyway.model.ZoneHints;
 
 import com.nightjar.skyway.model.CellGroups;
 import com.nightjar.skyway.model.Cells;
@@ -10,6 +9,7 @@ import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Verdict;
+import com.nightjar.skyway.model.ZoneHints;
 import com.nightjar.skyway.model.Zones;
 import java.util.Arrays;
 import java.util.function.Function;

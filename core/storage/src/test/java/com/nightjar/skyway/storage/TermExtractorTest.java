@@ -1,29 +1,29 @@
 package com.nightjar.skyway.storage;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.ArrayList;
-import java.util.Random;
-import com.nightjar.skyway.model.ZoneHints;
-import com.nightjar.skyway.model.StateSummary;
-import com.nightjar.skyway.model.ShardMap;
-import com.nightjar.skyway.model.EncodedPlan;
-import com.nightjar.skyway.model.DecidedPlan;
-import com.nightjar.skyway.model.CellGroups;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nightjar.skyway.model.CellGroups;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Cells;
+import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.Reservation;
+import com.nightjar.skyway.model.ShardMap;
+import com.nightjar.skyway.model.StateSummary;
 import com.nightjar.skyway.model.Verdict;
 import com.nightjar.skyway.model.Window;
+import com.nightjar.skyway.model.ZoneHints;
 import com.nightjar.skyway.model.Zones;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TermExtractorTest {
   private static final long DAY_SECONDS = 86_400;

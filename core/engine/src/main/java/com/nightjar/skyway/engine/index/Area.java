@@ -1,6 +1,6 @@
 package com.nightjar.skyway.engine.index;
-import java.util.ArrayDeque;
 
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +38,9 @@ public final class Area {
    */
   int slotHint;
 
-  /** {@code spareMasks} has arrays of zeros for {@link #draftMasks}. Only a builder's areas use it. */
+  /**
+   * {@code spareMasks} has arrays of zeros for {@link #draftMasks}. Only a builder's areas use it.
+   */
   Area(ArrayDeque<long[]> spareMasks) {
     this.spareMasks = spareMasks;
   }
@@ -171,7 +173,9 @@ public final class Area {
     long boxLanes = Boxes.getLanes(box);
     // One test of both sets has one branch to predict, and it is rarely taken.
     boolean mayOverlap = (Long.signum(box & unionMask) & Long.signum(boxLanes & lanes)) != 0;
-    if (draftMasks != null || boxCount >= MAX_DRAFT_BOX_COUNT || (mayOverlap && isOverlapping(box))) {
+    if (draftMasks != null
+        || boxCount >= MAX_DRAFT_BOX_COUNT
+        || (mayOverlap && isOverlapping(box))) {
       addToMasks(getOrCreateDraftMasks(), box);
     } else {
       appendBox(box);

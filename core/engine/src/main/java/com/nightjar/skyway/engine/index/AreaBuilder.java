@@ -1,6 +1,6 @@
 package com.nightjar.skyway.engine.index;
-import java.util.ArrayDeque;
 
+import java.util.ArrayDeque;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,4 @@
 package com.nightjar.skyway.engine.index;
-import com.nightjar.skyway.model.PlanId;
-import com.nightjar.skyway.model.ZoneHints;
 
 import com.nightjar.skyway.engine.corridor.Clause;
 import com.nightjar.skyway.model.Airspace;
@@ -10,8 +8,10 @@ import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.model.PlanCodec;
+import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Rule;
 import com.nightjar.skyway.model.ShardMap;
+import com.nightjar.skyway.model.ZoneHints;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -68,7 +68,8 @@ public final class FootprintBuilder {
       EncodedPlan encodedPlan, int handle, boolean hasNetworkZone, boolean hasForeignZone) {
     mayHaveForeignZone = hasForeignZone;
     PlanCodec.Effects plan = PlanCodec.decodeEffects(encodedPlan.content(), groups);
-    hasOnlyReservations = plan.constraints().isEmpty() && plan.replaces().isEmpty() && !encodedPlan.id().isChange();
+    hasOnlyReservations =
+        plan.constraints().isEmpty() && plan.replaces().isEmpty() && !encodedPlan.id().isChange();
     for (int index = 0, group = 0; index < groups.getReservationCount(); index++) {
       addReservation(index, group, hasForeignZone && !hasNetworkZone);
       group = groups.getEndGroup(index);

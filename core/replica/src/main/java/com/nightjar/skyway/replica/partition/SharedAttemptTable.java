@@ -28,7 +28,9 @@ final class SharedAttemptTable {
     if (shared == null) {
       shared = new SharedAttempt(key, stream);
       attemptByKey.put(key, shared);
-      groupByIndex.computeIfAbsent(key.position() / GROUP_WIDTH, _ -> new ArrayList<>()).add(shared);
+      groupByIndex
+          .computeIfAbsent(key.position() / GROUP_WIDTH, _ -> new ArrayList<>())
+          .add(shared);
     }
     return shared;
   }

@@ -1,5 +1,4 @@
 package com.nightjar.skyway.replica.partition;
-import org.jspecify.annotations.Nullable;
 
 import com.nightjar.skyway.engine.Attempt;
 import com.nightjar.skyway.model.EncodedPlan;
@@ -8,6 +7,7 @@ import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.replica.MemoryLevel;
 import java.util.TreeMap;
 import org.agrona.collections.Long2LongCounterMap;
+import org.jspecify.annotations.Nullable;
 
 /** Estimates the memory of the entries above the append position, and of the deferred ones. */
 final class UnappliedBacklog {

@@ -1,5 +1,4 @@
 package com.nightjar.skyway.replica.partition;
-import java.util.function.Predicate;
 
 import com.nightjar.skyway.engine.Attempt;
 import com.nightjar.skyway.engine.Engine;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,10 +1,10 @@
 package com.nightjar.skyway.bench.load;
-import com.nightjar.skyway.workload.Workload;
 
 import com.nightjar.skyway.checker.HistoryEntry;
 import com.nightjar.skyway.checker.Outcome;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.workload.Operation;
+import com.nightjar.skyway.workload.Workload;
 import java.util.Locale;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;

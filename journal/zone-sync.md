@@ -8,7 +8,7 @@ Importing a country's file again doubled its closures, because the default start
 
 | question | chosen | rejected, and why |
 |---|---|---|
-| Where does it run? | In the client. A node runs the same class for HTTP and gRPC, one file of up to 1 MiB at a time | Only in a node: a file has up to 32 MiB, and its cover takes seconds of CPU. Pages of a file: a removal needs all zones |
+| Where does it run? | In the client. A node runs the same class for HTTP and gRPC, one file of up to 4 MiB at a time | Only in a node: a file has up to 32 MiB, and its cover takes seconds of CPU. Pages of a file: a removal needs all zones |
 | What is unchanged? | Equal freezes from the present slot on | Equal ids: they include the start. A hash of the file's text: it misses a wider cover in a new release |
 | How is a zone changed? | By one replacement. If it takes over cells of another changed zone, it is first closed beside its old version, and the replacement names both | Replacements alone: two zones that exchange areas leave one open in between. Always adding and then cancelling: that loses `original_id`, and two runs with different files could cancel both versions |
 | A file with an invalid zone or a missing page | Its valid zones are closed, and nothing is replaced or cancelled | Refusing it: one bad zone would keep a new one open. Replacing: a zone whose second volume is invalid would shrink |

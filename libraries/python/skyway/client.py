@@ -147,7 +147,7 @@ class SkywayClient:
         return Feed(self._sender, after)
 
     def _send_request(self, path: str, parameters: Parameters, body: object = None, is_write: bool = False) -> Any:
-        request = Request(path, parameters, None if body is None else json.dumps(body).encode(), is_write)
+        request = Request(path, parameters, None if body is None else encode_body(body), is_write)
         return self._sender.send_request(request, self._sender.create_deadline()).answer
 
     def _create_wait_parameters(self, max_delay_seconds: int | None) -> Parameters:
@@ -158,7 +158,7 @@ class SkywayClient:
 
     def _submit_request(self, path: str, body: object, max_delay_seconds: int | None = None) -> Any:
         """Resends a pending plan. It is saved, so a later failure leaves it pending."""
-        request = Request(path, self._create_wait_parameters(max_delay_seconds), json.dumps(body).encode(), True)
+        request = Request(path, self._create_wait_parameters(max_delay_seconds), encode_body(body), True)
         deadline = self._sender.create_deadline()
         answer = self._sender.send_request(request, deadline).answer
         while True:
@@ -198,6 +198,11 @@ class SkywayClient:
             plans += page["plans"]
             if not (after := page.get("next_after")):
                 return plans
+
+
+def encode_body(body: object) -> bytes:
+    """A request may have 1 MiB, so it has no spaces and no escapes of letters."""
+    return json.dumps(body, ensure_ascii=False, separators=(",", ":")).encode()
 
 
 def get_plan_path(plan_id: str) -> str:

@@ -371,7 +371,8 @@ class ClosureAnswer(TypedDict):
 class ZoneSyncRequest(TypedDict):
     operator: str
     source: str
-    zones: Any
+    zones: NotRequired[Any]
+    zones_base64: NotRequired[str]
     dry_run: NotRequired[bool]
     max_cancellations: NotRequired[int]
     ground_elevation_m: NotRequired[float]

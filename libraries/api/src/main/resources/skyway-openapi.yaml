@@ -1125,11 +1125,12 @@ components:
     ZoneSyncRequest:
       type: object
       additionalProperties: false
-      required: [operator, source, zones]
+      required: [operator, source]
       properties:
         operator: {$ref: "#/components/schemas/Label"}
         source: {type: string, pattern: "^[A-Za-z0-9._-]{1,32}$"}
         zones: {description: "A JSON file of zones in a format of `skyway import`, or the text of any such file."}
+        zones_base64: {type: string, description: "In place of zones, any such file. With gzip it may extract to 4 MiB."}
         dry_run: {type: boolean}
         max_cancellations: {type: integer, minimum: 0, description: "Absent means 10, or a quarter of the file's zones if that is more."}
         ground_elevation_m: {type: number}

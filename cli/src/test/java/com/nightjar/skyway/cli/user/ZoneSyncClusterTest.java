@@ -24,11 +24,15 @@ import com.nightjar.skyway.model.PlanParts;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Reservation;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -36,8 +40,10 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -215,6 +221,25 @@ class ZoneSyncClusterTest extends AbstractFlightClusterTest {
   }
 
   @Test
+  void nodeExtractsAGzippedFileUpToItsLimit() throws IOException {
+    SkywayClient client = clients.getClient("gzip");
+    byte[] file = compressText(formatZones("a0") + " ".repeat(3 << 20));
+    byte[] oversized = compressText(formatZones("a1") + " ".repeat(4 << 20));
+    Function<byte[], ZoneSyncAnswer> postFile =
+        content ->
+            postFields(
+                client,
+                "gzip",
+                "\"zones_base64\": \"%s\"".formatted(Base64.getEncoder().encodeToString(content)));
+
+    assertThat(listActions(postFile.apply(file))).containsExactly("add a");
+    assertThatThrownBy(() -> postFile.apply(oversized))
+        .hasMessageContaining("limit of 4194304 bytes");
+    assertThatThrownBy(() -> postFile.apply(Arrays.copyOf(file, file.length - 9)))
+        .hasMessageContaining("not a valid gzip file");
+  }
+
+  @Test
   void nodeSyncsOnlyForTheSubjectOfATokenWithScopeConstraints() throws IOException {
     try (SkywayClient pilot = SkywayClient.connect(cluster.createConfig("pilot", 0))) {
       assertThatThrownBy(() -> postSync(pilot, "pilot", formatZones("a0")))
@@ -289,8 +314,19 @@ class ZoneSyncClusterTest extends AbstractFlightClusterTest {
   }
 
   private ZoneSyncAnswer postSync(SkywayClient client, String operator, String zones) {
-    String body =
-        "{\"operator\": \"%s\", \"source\": \"ch\", \"zones\": %s}".formatted(operator, zones);
+    return postFields(client, operator, "\"zones\": " + zones);
+  }
+
+  private static byte[] compressText(String text) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (OutputStream output = new GZIPOutputStream(bytes)) {
+      output.write(text.getBytes(StandardCharsets.UTF_8));
+    }
+    return bytes.toByteArray();
+  }
+
+  private static ZoneSyncAnswer postFields(SkywayClient client, String operator, String fields) {
+    String body = "{\"operator\": \"%s\", \"source\": \"ch\", %s}".formatted(operator, fields);
     return client.callNode(
         client.getCluster().topology().nodes().get(1),
         "/v1/zones/sync",

@@ -30,6 +30,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,6 +97,20 @@ public final class ZoneSync {
     }
   }
 
+  /**
+   * The outdated closures of one cell.
+   *
+   * @param position the highest of theirs
+   * @param reference that of all, or empty if they have several
+   */
+  private record Removal(String position, String reference) {
+    Removal mergeRemovals(Removal other) {
+      return new Removal(
+          position.compareTo(other.position) > 0 ? position : other.position,
+          reference.equals(other.reference) ? reference : "");
+    }
+  }
+
   private final Service service;
   private final int zoneCount;
   private final Airspace airspace;
@@ -103,7 +118,7 @@ public final class ZoneSync {
   private final Map<String, List<ListedPlan>> activeByReference = new LinkedHashMap<>();
   private final Map<String, Permits> permitsByZone = new HashMap<>();
   private final List<Zone> sourceZones = new ArrayList<>();
-  private final Map<Long, List<ListedPlan>> outdatedByCell = new HashMap<>();
+  private final Long2ObjectHashMap<Removal> removalByCell = new Long2ObjectHashMap<>();
 
   /**
    * Reads the source's closures and compares them with {@code zones}. Nothing is saved.
@@ -226,10 +241,10 @@ public final class ZoneSync {
     }
     // The zone's own replacement is atomic, so only other zones' closures count.
     String position = zone.equal().isEmpty() ? "" : zone.equal().getLast().position();
-    return !outdatedByCell.isEmpty()
+    return !removalByCell.isEmpty()
         && PlanParts.listCells(zone.plan()).stream()
-            .mapToObj(cell -> outdatedByCell.getOrDefault(cell, List.of()))
-            .flatMap(List::stream)
+            .mapToObj(removalByCell::get)
+            .filter(Objects::nonNull)
             .anyMatch(other ->
                 other.position().compareTo(position) > 0
                     && !other.reference().equals(zone.plan().reference()));
@@ -280,9 +295,9 @@ public final class ZoneSync {
         zone.equal().add(listed);
       } else {
         zone.outdated().add(listed);
+        Removal removal = new Removal(listed.position(), listed.reference());
         PlanParts.listCells(closure).stream()
-            .forEach(
-                cell -> outdatedByCell.computeIfAbsent(cell, _ -> new ArrayList<>(1)).add(listed));
+            .forEach(cell -> removalByCell.merge(cell, removal, Removal::mergeRemovals));
       }
     }
     sourceZones.add(zone);

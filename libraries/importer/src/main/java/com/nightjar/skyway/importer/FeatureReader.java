@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.nightjar.skyway.model.RequestException;
+import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -22,13 +23,14 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32;
+import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
 import java.util.zip.ZipFile;
 
 /** Chooses the reader for a file by its content, so that its name does not matter. */
 final class FeatureReader {
-  private static final int MAX_FILE_BYTES = 32 << 20;
+  static final int MAX_FILE_BYTES = 32 << 20;
 
   private static final ObjectMapper MAPPER =
       JsonMapper.builder()
@@ -46,7 +48,13 @@ final class FeatureReader {
   private FeatureReader() {}
 
   static List<Feature> readFeatures(InputStream input, ImportContext context) throws IOException {
-    byte[] content = readBytes(input, MAX_FILE_BYTES);
+    return readFeatures(input, context, MAX_FILE_BYTES);
+  }
+
+  /** {@code maxFileBytes} also limits what a compressed file extracts to. */
+  static List<Feature> readFeatures(InputStream input, ImportContext context, int maxFileBytes)
+      throws IOException {
+    byte[] content = decompressContent(readBytes(input, 0, maxFileBytes), maxFileBytes);
     String prefix = readPrefix(content);
     if (prefix.isEmpty()) {
       throw RequestException.createInvalid("the file is empty");
@@ -59,7 +67,7 @@ final class FeatureReader {
       return readJsonFeatures(parseJson(content), context);
     }
     if (prefix.startsWith("PK")) {
-      return readArchive(content, context);
+      return readArchive(content, context, maxFileBytes);
     }
     if (prefix.startsWith("QGC")) {
       requireOnlyOptions(context, AIRFRAME);
@@ -77,11 +85,27 @@ final class FeatureReader {
         prefix);
   }
 
-  private static byte[] readBytes(InputStream input, int maxByteCount) throws IOException {
+  /** Returns {@code content} itself unless it is in gzip's format. */
+  private static byte[] decompressContent(byte[] content, int maxFileBytes) {
+    if (content.length < 2
+        || (content[0] & 0xff | (content[1] & 0xff) << 8) != GZIPInputStream.GZIP_MAGIC) {
+      return content;
+    }
+    try (InputStream input = new GZIPInputStream(new ByteArrayInputStream(content))) {
+      return readBytes(input, 0, maxFileBytes);
+    } catch (IOException error) {
+      throw RequestException.createInvalid(
+          "the file is not a valid gzip file: %s", String.valueOf(error.getMessage()));
+    }
+  }
+
+  private static byte[] readBytes(InputStream input, int earlierByteCount, int maxFileBytes)
+      throws IOException {
+    int maxByteCount = maxFileBytes - earlierByteCount;
     byte[] content = input.readNBytes(maxByteCount + 1);
     if (content.length > maxByteCount) {
       throw RequestException.createLimitExceeded(
-          "the file's content is larger than the limit of %d bytes", MAX_FILE_BYTES);
+          "the file's content is larger than the limit of %d bytes", maxFileBytes);
     }
     return content;
   }
@@ -98,7 +122,7 @@ final class FeatureReader {
   }
 
   /** Reads a KMZ archive: DJI's waylines if it has them, and otherwise its KML documents. */
-  private static List<Feature> readArchive(byte[] content, ImportContext context)
+  private static List<Feature> readArchive(byte[] content, ImportContext context, int maxFileBytes)
       throws IOException {
     List<byte[]> waylines = new ArrayList<>();
     SequencedMap<String, byte[]> documents = new LinkedHashMap<>();
@@ -106,13 +130,13 @@ final class FeatureReader {
     Path file = Files.createTempFile("skyway-import", ".kmz");
     try (ZipFile archive =
         new ZipFile(Files.write(file, content).toFile(), StandardCharsets.ISO_8859_1)) {
-      int remainingByteCount = MAX_FILE_BYTES;
+      int byteCount = 0;
       for (ZipEntry entry : archive.stream().toList()) {
         String name = entry.getName().toLowerCase(Locale.ROOT);
         if (!name.startsWith("__macosx/") && (name.endsWith(".wpml") || name.endsWith(".kml"))) {
           try (InputStream input = archive.getInputStream(entry)) {
-            byte[] bytes = readBytes(input, remainingByteCount);
-            remainingByteCount -= bytes.length;
+            byte[] bytes = readBytes(input, byteCount, maxFileBytes);
+            byteCount += bytes.length;
             requireChecksum(entry, bytes);
             if (name.endsWith(".wpml")) {
               waylines.add(bytes);

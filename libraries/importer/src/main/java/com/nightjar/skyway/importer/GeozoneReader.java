@@ -228,7 +228,7 @@ final class GeozoneReader {
       case "PROHIBITED" -> {}
       case "REQ_AUTHORISATION", "REQ_AUTHORIZATION", "CONDITIONAL" ->
           context.addWarning(
-              "\"%s\" is %s; it is closed to all flights, because a plan carries no authorisation"
+              "\"%s\" is %s; it is closed to all flights until 'skyway permit' exempts an operator"
                   .formatted(name, keyword));
       case "NO_RESTRICTION", "USPACE" -> {
         context.addWarning("\"%s\" is skipped: it is %s".formatted(name, keyword));

@@ -58,7 +58,13 @@ public final class Importer {
    * Like {@link #importPlans}, but the file's zones may all have ended or lie above the airspace.
    */
   public List<Plan> importZones(InputStream input, String operator) throws IOException {
-    List<Feature> features = FeatureReader.readFeatures(input, context);
+    return importZones(input, operator, FeatureReader.MAX_FILE_BYTES);
+  }
+
+  /** Does the same with a lower limit on the size of the extracted file. */
+  public List<Plan> importZones(InputStream input, String operator, int maxFileBytes)
+      throws IOException {
+    List<Feature> features = FeatureReader.readFeatures(input, context, maxFileBytes);
     requireContent(features);
     return convertFeatures(features, operator, null);
   }

@@ -3,8 +3,10 @@ package com.nightjar.skyway.server.closure;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.JsonInput;
+import com.nightjar.skyway.model.RequestException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.Base64;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,7 @@ public record ZoneSyncRequest(
           "operator",
           "source",
           "zones",
+          "zones_base64",
           "dry_run",
           "max_cancellations",
           "ground_elevation_m",
@@ -50,6 +53,7 @@ public record ZoneSyncRequest(
         case "operator" -> operator = input.readString();
         case "source" -> source = input.readString();
         case "zones" -> file = encodeFile(input.readTree());
+        case "zones_base64" -> file = decodeBase64(input.readString());
         case "dry_run" -> isDryRun = input.readBoolean();
         case "max_cancellations" -> maxCancellationCount = input.readInt(0, Integer.MAX_VALUE);
         case "ground_elevation_m" -> groundElevationMeters = input.readDouble();
@@ -59,7 +63,10 @@ public record ZoneSyncRequest(
         default -> throw fields.createUnhandled();
       }
     }
-    fields.requireFields(List.of("operator", "source", "zones"));
+    fields.requireFields(List.of("operator", "source"));
+    if (fields.hasField("zones") == fields.hasField("zones_base64")) {
+      throw RequestException.createInvalid("expected either zones or zones_base64");
+    }
     return new ZoneSyncRequest(
         operator,
         source,
@@ -69,6 +76,15 @@ public record ZoneSyncRequest(
         groundElevationMeters,
         groundVariationMeters,
         ignoredAttributes);
+  }
+
+  private static byte[] decodeBase64(String text) {
+    try {
+      return Base64.getDecoder().decode(text);
+    } catch (IllegalArgumentException error) {
+      throw RequestException.createInvalid(
+          "zones_base64 is not Base64: %s", String.valueOf(error.getMessage()));
+    }
   }
 
   /** A string is the text of a file, such as XML. */

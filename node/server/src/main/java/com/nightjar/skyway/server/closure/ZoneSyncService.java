@@ -1,6 +1,7 @@
 package com.nightjar.skyway.server.closure;
 
 import com.nightjar.skyway.api.Consistency;
+import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.ListingAnswer;
 import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.api.ZoneSync;
@@ -8,8 +9,11 @@ import com.nightjar.skyway.api.ZoneSyncAnswer;
 import com.nightjar.skyway.importer.ImportOptions;
 import com.nightjar.skyway.importer.Importer;
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.Closures;
+import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.server.filing.PlanService;
@@ -25,6 +29,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -44,6 +49,10 @@ public final class ZoneSyncService {
   private static final Pattern OPTION_NAME =
       Pattern.compile(
           "--(max-cancellations|ground-elevation-m|ground-variation-m|ignore-attributes)\\b");
+
+  // These limits bound a run's memory. The command has neither.
+  private static final int MAX_FILE_BYTES = 4 << 20;
+  private static final int MAX_CLOSED_CELL_COUNT = 2_000_000;
 
   private final Supplier<Airspace> airspace;
   private final ReplicaCalls replica;
@@ -94,6 +103,7 @@ public final class ZoneSyncService {
     private final RequestContext context;
     private final AtomicLong session;
     private volatile boolean hasSubmitted;
+    private long closedCellCount;
 
     Run(RequestContext context) {
       this.context = context;
@@ -109,7 +119,9 @@ public final class ZoneSyncService {
       Importer importer = new Importer(getAirspace(), options, readServiceTime());
       List<Plan> zones;
       try {
-        zones = importer.importZones(new ByteArrayInputStream(request.file()), request.operator());
+        zones =
+            importer.importZones(
+                new ByteArrayInputStream(request.file()), request.operator(), MAX_FILE_BYTES);
       } catch (IOException error) {
         throw RequestException.createInvalid(
             "zones is unreadable: %.200s", String.valueOf(error.getMessage()));
@@ -160,6 +172,15 @@ public final class ZoneSyncService {
                       .withReferencePrefix(referencePrefix),
                   /* includesPlan= */ true));
       advanceSession(page.appliedSet().through());
+      for (ListedPlan listed : page.plans()) {
+        for (Constraint.CellConstraint closure :
+            Closures.listClosures(Objects.requireNonNull(listed.plan()))) {
+          closedCellCount +=
+              closure.window().endNanos() > replica.getTimeNanos() ? closure.cells().size() : 0;
+        }
+        PlanValidator.requireLimit(
+            "cells in the closures of its source", closedCellCount, MAX_CLOSED_CELL_COUNT);
+      }
       return page;
     }
 

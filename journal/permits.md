@@ -22,6 +22,9 @@ The operator's name is decoded only where a flight meets a freeze with permits. 
 The Z3 model has two operators and both fields, and proves the same table. The generators of the exhaustive rule, the engine's schedules, the simulator and the promise check give permits to about half of their freezes.
 The Java generators derive them from the plan's index, so existing seeds draw the same random numbers.
 
+200 simulator seeds passed. So did a promise check of three secure regions through a stop, a partition and the kill of a majority, with 221 exclusions by freezes.
+Permits also held after a full restart, and on a node that returned with an empty disk.
+
 ## Limits
 
 - A closure's id is a hash of its content. An operator who knows the other fields can test a guess of the whole list.

@@ -48,6 +48,17 @@ The whole command, against one node, with both on three cores that a build share
 | Bulgaria's 890 ED-269 zones | 12.0 | 6.5 |
 | 20,000 generated facility map squares of 50 airports | 12.0 | 10.5 |
 
+A sync read every unreplaced plan of its operator, so its time grew with that history. With over 30,000 such plans, one new zone was the worst small input of `bench features`.
+The listing's `reference_prefix` leaves only the node's scan. These are medians of 3 calls in one run of each build, on three shared cores; in the second, most other calls were slower.
+
+| one new zone | before | after |
+|---|---|---|
+| command (others took 1.5 to 2.4 s) | 5.0 s | 2.4 s |
+| in the node | 250 ms | 122 ms |
+
+Bulgaria's file has 1.17 MB, so the first version of the HTTP call refused the only national file at hand. With gzip, three regions on three cores took 3.7 s for it, and 1.5 s unchanged.
+In three rounds of three concurrent syncs, each with 60 other zones renamed and one with a node killed, all 66,483 cells were closed at the end. 60 removals renewed 9 to 53 zones.
+
 ## The event `reopened`
 
 A feed finds the flights under each closure that a plan replaces, and omits those that the plan still covers. For replays, a plan that replaces a closure gets the index term of closures.

@@ -7,11 +7,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
+import java.util.function.ToDoubleFunction;
 
 /**
- * Moves shares of a node's requests to some candidates, until the node's delay is at a target.
- * Shares rise fast and fall slowly, and a candidate keeps its share only while it is less delayed
- * than the node, so an overload does not move. See journal/load-spreading.md.
+ * Moves shares of a node's requests to some candidates, until the node's delay exceeds theirs by
+ * only a target. So an overload does not move. Shares rise fast and fall slowly. See
+ * journal/load-spreading.md.
  */
 final class ShareController {
   /** The delay of a node that is silent or unhealthy. */
@@ -21,14 +22,18 @@ final class ShareController {
   private static final double INCREASE_GAIN = 4;
   private static final double DECREASE_GAIN = 1.5;
 
-  /** The same for a candidate that is nearly as delayed as the node, or more. */
-  private static final double RELIEF_GAIN = 0.5;
+  /**
+   * A share is stable where the node's delay is the target plus this multiple of the candidate's.
+   */
+  private static final double CANDIDATE_WEIGHT = 1.5;
+
+  private static final double MIN_PERCENT = 0.01;
 
   /** The most doublings that count. */
   private static final double MAX_ERROR = 4;
 
   private static final double MIN_KEPT_SCALE = 0.3;
-  private static final double MIN_RESERVE_SCALE = 0.05;
+  private static final double MIN_RESERVE_SCALE = 0.1;
 
   /** Each further candidate costs packets, so one is added only beyond this share of the others. */
   private static final double PREFERRED_PERCENT = 30;
@@ -55,46 +60,39 @@ final class ShareController {
 
   /** Of equally suitable {@code candidates}, the first gets the increase. */
   void updateShares(int delayMicros, List<Integer> candidates, IntUnaryOperator getDelayMicros) {
-    double error = computeError(delayMicros, targetMicros);
     double totalPercent = sumPercent();
+    percentByNode.keySet().removeIf(node -> getDelayMicros.applyAsInt(node) == UNKNOWN_DELAY);
+    percentByNode.replaceAll((node, percent) -> {
+      double stepPercent =
+          computeStepPercent(delayMicros, getDelayMicros.applyAsInt(node), totalPercent);
+      return percent + Math.min(0, stepPercent) * percent / totalPercent;
+    });
+    percentByNode.values().removeIf(percent -> percent < MIN_PERCENT);
+    ToDoubleFunction<Integer> getStepPercent =
+        node ->
+            Math.min(
+                maxPercent - sumPercent(),
+                computeStepPercent(delayMicros, getDelayMicros.applyAsInt(node), totalPercent));
+    candidates.stream()
+        .filter(node -> percentByNode.size() < maxNodeCount || percentByNode.containsKey(node))
+        .filter(node -> getStepPercent.applyAsDouble(node) > 0)
+        .min(Comparator.comparingDouble(node -> rankNode(node, getDelayMicros.applyAsInt(node))))
+        .ifPresent(
+            node -> percentByNode.merge(node, getStepPercent.applyAsDouble(node), Double::sum));
+  }
+
+  /** Returns the change of the share of a candidate with {@code nodeDelayMicros}. */
+  private double computeStepPercent(int delayMicros, int nodeDelayMicros, double totalPercent) {
+    double ratio = delayMicros / (targetMicros + CANDIDATE_WEIGHT * nodeDelayMicros);
+    double error = Math.clamp(Math.log(ratio) / Math.log(2), -MAX_ERROR, MAX_ERROR);
     // The node's load follows the share that it keeps, so steps are relative to that.
     double scale = Math.max(MIN_KEPT_SCALE, 1 - totalPercent / 100);
-    percentByNode.replaceAll((node, percent) -> {
-      int nodeDelayMicros = getDelayMicros.applyAsInt(node);
-      if (nodeDelayMicros == UNKNOWN_DELAY) {
-        return 0.0;
-      }
-      double nodeError = computeError(nodeDelayMicros, Math.max(delayMicros * 3 / 4, targetMicros));
-      return percent
-          + Math.min(0, error) * DECREASE_GAIN * scale * percent / totalPercent
-          - Math.max(0, nodeError) * RELIEF_GAIN;
-    });
-    percentByNode.values().removeIf(percent -> percent <= 0);
-    if (error > 0) {
-
-      candidates.stream()
-          .filter(node -> getDelayMicros.applyAsInt(node) < delayMicros / 2)
-          .filter(node -> percentByNode.size() < maxNodeCount || percentByNode.containsKey(node))
-          .min(Comparator.comparingDouble(node -> rankNode(node, getDelayMicros.applyAsInt(node))))
-          .ifPresent(node -> increaseShare(node, getDelayMicros.applyAsInt(node), error, scale));
-    }
-  }
-
-  /** The effect of a step shows only after half a second, so a busy candidate gets small ones. */
-  private void increaseShare(int node, int nodeDelayMicros, double error, double scale) {
+    // The effect of a step shows only after half a second, so a busy candidate gets small ones.
     double reserve = Math.max(MIN_RESERVE_SCALE, 1 - (double) nodeDelayMicros / targetMicros);
     // Far above the target, an overshoot costs less than the delay does.
-    double stepPercent = error * INCREASE_GAIN * reserve * Math.max(scale, reserve * error / 3);
-    double percent = Math.min(stepPercent, maxPercent - sumPercent());
-    if (percent > 0) {
-      percentByNode.merge(node, percent, Double::sum);
-    }
-  }
-
-  /** Returns the number of doublings from {@code referenceMicros} to {@code delayMicros}. */
-  private static double computeError(int delayMicros, int referenceMicros) {
-    return Math.clamp(
-        Math.log((double) delayMicros / referenceMicros) / Math.log(2), -MAX_ERROR, MAX_ERROR);
+    return error > 0
+        ? error * INCREASE_GAIN * reserve * Math.max(scale, reserve * error / 3)
+        : error * DECREASE_GAIN * Math.max(MIN_KEPT_SCALE, reserve) * scale;
   }
 
   /** Returns the shares, multiplied by {@code factor}. */

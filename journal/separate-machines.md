@@ -39,3 +39,7 @@ Commit 0ec98965, seed 812, single runs, not verified. The hosts were busier: 0.7
 - The p99 at 40,000/s was 2,517 ms, and a second load had 1.5% refused. At 25,000/s a restart with 4.5 million plans served after 20 s, and an empty disk with 5.5 million after 78 s.
 
 A node's partitions now write their checkpoints in turn.
+
+## Twelve machines, fourth run
+
+**Question.** With checkpoints in turn, the cheaper replica and steering, do twelve unselected machines hold 40,000/s? How much of the remaining tail is the halting of virtual processors, once the generators' machines poll?

@@ -23,6 +23,8 @@ REPORTED_RATES = {
     "overflows/s": "Udp:RcvbufErrors",
     "peak memory, GiB": "memory",
     "unhealthy seconds": "unhealthy",
+    "steered at the end": "steered_ratio",
+    "handed off then": "handoff_ratio",
 }
 MIN_REPORTED_THREAD_CORES = 0.01
 
@@ -64,7 +66,7 @@ def read_node_counters(process):
     fields = Path(f"/proc/{process.find_process_id()}/stat").read_text().rpartition(")")[2].split()
     counters["process"] = (int(fields[11]) + int(fields[12])) / TICKS_PER_SECOND
     metrics = process.run.call_api(process.node, "/metrics")
-    for name, value in re.findall(r"^skyway_(\w+_total)(?:\{.*\})? (\S+)", metrics, re.MULTILINE):
+    for name, value in re.findall(r"^skyway_(\w+_total|\w+_ratio)(?:\{.*\})? (\S+)", metrics, re.MULTILINE):
         counters[name] += float(value)
     return counters
 
@@ -84,6 +86,7 @@ def measure_rates(process, end_time):
     unhealthy_seconds = count_unhealthy_seconds(process, end_time)
     seconds, last = time.time() - start_time, read_counters()
     usage = {name: (last[name] - first[name]) / seconds for name in first.keys() & last.keys()}
+    usage.update({name: value for name, value in last.items() if name.endswith("_ratio")})
     if PLAN_COUNTER in usage:
         usage.update(memory=read_peak_memory_gib(process_id), unhealthy=unhealthy_seconds)
     return usage
@@ -108,9 +111,9 @@ def format_report(node_usages, generator_usages):
     plan_rate = sum(usage[PLAN_COUNTER] for usage in complete)
     if plan_rate > 0:
         for label, name in REPORTED_RATES.items():
-            busiest = max(complete, key=lambda usage, name=name: usage[name])
-            mean = sum(usage[name] for usage in complete) / len(complete)
-            lines.append(f"{label:20}{mean:9.2f}{busiest[name]:10.2f}  {busiest['name']}")
+            busiest = max(complete, key=lambda usage, name=name: usage.get(name, 0))
+            mean = sum(usage.get(name, 0) for usage in complete) / len(complete)
+            lines.append(f"{label:20}{mean:9.2f}{busiest.get(name, 0):10.2f}  {busiest['name']}")
         cpu_millis = 1000 * sum(usage["process"] for usage in complete) / plan_rate
         byte_count = sum(usage["peer_sent_bytes_total"] for usage in complete) / plan_rate
         lines.append(f"Per plan, on all nodes: {cpu_millis:.2f} ms of CPU, {byte_count:.0f} peer bytes")

@@ -34,4 +34,4 @@ The node does not poll.
 - **Some hosts do lack capacity.** One machine of twelve lost 55% of a spinning processor. Only a cheaper node, and passing its requests to others, help there.
 - **The idle policy holds only within a scheduling group.** The spinners probably competed as equals, because they had another session and Linux groups by session. Spinning inside the node would avoid that for its own threads,
   but would do the same to the network's helper processes and to every other service. It was not built.
-- The kernel's polling needs root, and bills four cores for the work of two. Its gain on busy hosts is plausible, but this one noisy run does not establish it.
+- The kernel's polling needs root, and bills four cores for the work of two. With a later build it cut a busy host's stolen time from 2.1 cores to 0.6, and still [did not lower the p99](separate-machines.md#twelve-machines-fourth-run).

@@ -43,3 +43,19 @@ A node's partitions now write their checkpoints in turn.
 ## Twelve machines, fourth run
 
 **Question.** With checkpoints in turn, the cheaper replica and steering, do twelve unselected machines hold 40,000/s? How much of the remaining tail is the halting of virtual processors, once the generators' machines poll?
+
+Commit b16ddf8f, seed 813, single runs, not verified. The generators' machines polled on six of their eight processors, which cut their lateness to 7 ms at p99.
+
+| operations/s | deciding threads | s | p50 | p99 | refused | mean cores: deciding; node; machine | stolen: mean; most |
+|---|---|---|---|---|---|---|---|
+| 40,000 | 4 | 180 | 102 | 188 | 0 | 0.71; 1.42; 1.92 | 0.39; 0.89 |
+| 70,000 | 4 | 30 | 337 | infinite | 6.8% | 1.18; 2.32; 2.94 | 0.45; 1.46 |
+| 40,000, after a restart with 10 million plans | 2 | 40 | 109 | 204 | 0 | 0.79; 1.57; 2.14 | 0.61; 1.86 |
+
+- The collapses at 40,000/s are gone. The store threads' wait for a processor fell from 0.40 cores to 0.06. In the last run Denver lost 1.9 cores, steered 98% of its clients away, and stayed healthy.
+- **Polling no longer matters.** The first run alternated three modes of the nodes' kernels. The p99 of its 5 s intervals was 139 to 321 ms without polling, 138 to 360 with 2 ms, and 142 to 389 with 10 ms.
+- **The limit is the work that every replica does,** which no node can pass on: 18 µs a plan in the deciding threads, twice the figure of a replay on one thread. At 70,000/s the slower machines fell behind on that alone, and steering then moved a third of all plans between full nodes.
+
+## Forty-eight machines of 2 cores
+
+**Question.** Forty-eight processes fill the 32-core machine at 20,000/s. Do four shards carry 80,000/s when each node has two cores of its own, and which node saturates first? It also rehearses the verification by slices.

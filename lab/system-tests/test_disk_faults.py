@@ -26,9 +26,7 @@ def test_bare_majority_decides_every_plan_while_log_writes_are_slow(write_second
         futures = []
         for index in range(100):
             flight = create_indexed_flight(f"flight-{index}", index)
-            futures.append(
-                executor.submit(cluster.send_request, "/v1/plans?wait_ms=25000", flight, node=client_node)
-            )
+            futures.append(executor.submit(cluster.send_request, "/v1/plans?wait_ms=25000", flight, node=client_node))
             time.sleep(0.2)
         count_by_status = collections.Counter(future.result().status for future in futures)
         assert count_by_status[200] == 100, count_by_status

@@ -35,7 +35,9 @@ def test_each_order_books_once_when_batches_are_regrouped_and_nodes_are_killed()
                 outcome_counts[verdict.get("status")] += 1
                 if verdict.get("status") == "admitted":
                     booked_ids_by_reference[order["reference"]].add(verdict["id"])
-            return [order for order, verdict in zip(batch, verdicts, strict=True) if verdict.get("status") != "admitted"]
+            return [
+                order for order, verdict in zip(batch, verdicts, strict=True) if verdict.get("status") != "admitted"
+            ]
 
         def send_random_batches(seed):
             generator = random.Random(seed)

@@ -70,7 +70,9 @@ def test_majority_with_damaged_descriptors_keeps_its_logs_and_recovers() -> None
         damaged_names = cluster.names[:2]
         for name in damaged_names:
             flip_bit(get_store_file(cluster, name, "plans.descriptors"), 0.2)
-        wait_until(lambda: all(cluster.processes[name].poll() for name in damaged_names), 45, "the scrubs end the nodes")
+        wait_until(
+            lambda: all(cluster.processes[name].poll() for name in damaged_names), 45, "the scrubs end the nodes"
+        )
 
         cluster.launch_nodes(*damaged_names)
 

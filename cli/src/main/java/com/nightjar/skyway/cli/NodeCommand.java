@@ -126,6 +126,9 @@ final class NodeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
 
+    if (warmUpSeconds == null || warmUpSeconds != 0) {
+      WarmUp.startCipherWarmUp();
+    }
     ExtractedLibraries.deleteH3Library();
     if (zonePolicy != null) {
       LoggerFactory.getLogger(NodeCommand.class)

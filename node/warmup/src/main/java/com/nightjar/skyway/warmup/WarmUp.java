@@ -59,7 +59,7 @@ public final class WarmUp {
     }
     try {
       Deadline deadline = new Deadline(duration, isNodeRecovering);
-      Thread.ofPlatform().name("datagram-warm-up").daemon().start(DatagramWarmUp::exchangePackets);
+
       ClassInitialization.initializeNodeClasses();
       int shardCount =
           settings.cluster().getLayouts().listLayouts().getLast().topology().getShardCount();
@@ -92,6 +92,14 @@ public final class WarmUp {
         | RuntimeException error) {
       LOGGER.warn("the warm-up failed, so the first seconds of traffic will be slow", error);
     }
+  }
+
+  /**
+   * Gets the datagrams' cipher compiled. A rejoining node's catch-up later leaves the compiler
+   * little CPU time, so this is the first step of a start.
+   */
+  public static void startCipherWarmUp() {
+    Thread.ofPlatform().name("datagram-warm-up").daemon().start(DatagramWarmUp::exchangePackets);
   }
 
   /** Returns after an interval with little compilation, after 2 s, or at the deadline. */

@@ -14,6 +14,11 @@ import java.util.SplittableRandom;
 public final class DatagramWarmUp {
   private static final int MESSAGE_COUNT = 6_000;
   private static final int MAX_MESSAGE_BYTES = 8_000;
+
+  /** The compiler counts calls, but the uncompiled cipher's time follows the bytes. */
+  private static final int MAX_SHORT_BYTES = 200;
+
+  private static final int MESSAGES_PER_LONG_MESSAGE = 16;
   private static final int PACKETS_PER_LOSS = 20;
   private static final long MESSAGE_INTERVAL_MICROS = 2_000;
   private static final int IN_FLIGHT_COUNT = 32;
@@ -38,7 +43,8 @@ public final class DatagramWarmUp {
     ByteBuffer message = ByteBuffer.allocate(MAX_MESSAGE_BYTES);
     for (int index = 0; index < MESSAGE_COUNT; index++) {
       long nowMicros = index * MESSAGE_INTERVAL_MICROS;
-      link.queueMessage(0, message.limit(random.nextInt(MAX_MESSAGE_BYTES)));
+      int maxBytes = index % MESSAGES_PER_LONG_MESSAGE == 0 ? MAX_MESSAGE_BYTES : MAX_SHORT_BYTES;
+      link.queueMessage(0, message.limit(random.nextInt(maxBytes)));
       link.sendPackets(nowMicros);
       while (inFlight.size() > IN_FLIGHT_COUNT) {
         ByteBuffer packet = codec.decodeDatagram(inFlight.remove());

@@ -92,3 +92,20 @@ The threshold keeps future stamps, which lead by seconds, from advancing the clo
 | a successor judged deadlines before it had copied through S | 1 of 10,200 seeds: it answered 400 for an ended flight, which the predecessor then saved during its 10 s delay of a clock step | an expired plan waits for the end of the copy |
 | a successor was ready with any service time | 1 of 40,000 seeds: its first start sampled three of five wall clocks, two of them two days behind. It took over within the 10 s delay of the correction, and answered 400 for a valid exit | a member is ready only while f + 1 wall clocks bound its service time from each side |
 | only attempts and the configuration held the watermarks | by reading: a stored handover is missing from the configuration while a lower change is deferred | stored handovers count until they are applied |
+
+## A successor whose clock ran on
+
+Seeds 461 and 227 at 89b15f418, and 47000129 and 47000177 at dbdd65618, made no progress. In 461 all machines of the predecessor were down for 2.4 hours, and restarted with that
+lag. The successor's new machines had only paused, so their position clocks had run on, and its other shards followed them. A successor follows its predecessor's clock, but the reverse rule was missing.
+The successor thus found its copy 2.4 hours old for ever, and no node accepted the handover. Only `cluster confirm-time` or an abort would have ended that.
+
+Now a gateway reports the successor's clock to the predecessor, which follows it as it follows another shard: by whole seconds, and never past its service time.
+`predecessorFollowsClockOfSuccessorThatOutlastedItsDowntime` failed before. With the change, 461 passes at its commit. The two later seeds pass on a newer build, and so do seeds 1 to 240.
+
+Seed 227 had the same difference of 1,165 s, and the checker skipped time 39 times to remove it. With the change the clocks meet, but the seed still fails at that commit: the checker's first skip
+pauses a bare majority that it has just attested, which is the known issue majority-waits-for-attestation. It passes if the checker attests again. That skip has since been removed.
+
+## The announcement's 6 s
+
+A handover must follow its announcement by 5.5 s, and the command announced only after the copy. It now announces when it starts the new groups, so the wait is over with any copy that takes 6 s.
+The price: during the copy a 202 waits while a watermark is over 1 s behind, as it always did in 0.3.0.

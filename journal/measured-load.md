@@ -1,0 +1,34 @@
+# How does the shard map follow the measured load?
+
+## Problem
+
+A map was only as good as the sample of `init`. `layout change --rebalance` listed 50 pages of stored plans, evenly spaced over 7 days. So a quiet night weighed as much as the rush,
+every plan counted in its nearest region, all machines counted as equal, and nobody could tell whether a rebalance was worth a copy of the history.
+
+## The sample
+
+| option | assessment |
+|---|---|
+| Keep the listing, and weight its pages by their rate | It costs the request path nothing. But a status would decode tens of thousands of plans on nodes that are overloaded, with a token that reads all plans |
+| A counter for each zone | It loses which zones share a plan, so it cannot price a crossing |
+| A reservoir with exponential decay | One time constant cannot serve both the last minute and the last day |
+| **Sampled footprints in levels of age** | Chosen |
+
+Only the last was built. `TrafficMeter` samples about 32 plans a second where a client sends them, so their region is exact. Any other plan costs one random number.
+Each of 8 levels holds 1,024 plans, and merges its oldest four into one of the next level. That covers 32 s exactly, and 6 days in all, in about 1 MB.
+A node saves the sample every 5 minutes, or a rolling restart would erase the day.
+
+A cancellation is not sampled. Its home zone comes from an id that nobody has checked yet, and an invented zone would fail the command.
+
+## Utilization and speed
+
+Process CPU time includes the compiler, and misses a machine that withholds its processors. `ThreadUsage` therefore adds the serving threads' running and waiting times from the scheduler.
+A saturated node waits for its own threads, and would look slow too. So a wait counts less as the node's own running time approaches its processors.
+
+`Calibration` divides each node's last minute by the [cost model's](shard-map.md) estimate of its work, with requests counted where they were received. A ratio of 1.3 to 3 times the median's weights
+that node in the search, and so does a different number of processors. Below 1.3 the model's error dominates, and a map would chase it.
+
+## The estimate in `cluster status`
+
+A search always finds a map that suits its own sample better. So half of the sample finds the map, and the other half judges both maps. The search gets a quarter of the usual work,
+and runs only if a node uses half of its capacity.

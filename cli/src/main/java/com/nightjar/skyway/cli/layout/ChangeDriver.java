@@ -7,6 +7,7 @@ import com.nightjar.skyway.membership.ClusterLayouts;
 import com.nightjar.skyway.membership.Layout;
 import com.nightjar.skyway.membership.LayoutChange;
 import com.nightjar.skyway.membership.Stage;
+import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Topology;
 import java.io.PrintWriter;
@@ -30,6 +31,9 @@ import java.util.stream.Collectors;
 final class ChangeDriver {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(300);
   private static final Duration REPORT_INTERVAL = Duration.ofSeconds(5);
+
+  /** The history that a paced copy gains during the lead time of an announcement. */
+  private static final Duration FINAL_COPY_SPAN = Duration.ofSeconds(12);
 
   /** What the change waits for. A new {@code stage} is printed at once, a new detail not. */
   private record Wait(String stage, String detail) {}
@@ -198,11 +202,31 @@ final class ChangeDriver {
         "starting the new groups", recipients.stream().map(Topology.Node::name).toList());
   }
 
-  /** The announcement's lead time passes during the copy. */
+  /**
+   * The announcement's lead time passes during the end of the copy. An earlier announcement would
+   * make acknowledgements wait for late watermarks throughout the copy.
+   */
   private Optional<Wait> waitUntilHandoverIsPossible() {
-    Optional<Wait> start = startGroups();
+    Optional<Wait> wait = startGroups().or(this::waitForCopies).or(this::waitForLayoutFiles);
+    if (wait.isPresent() && !isCopyNearlyComplete()) {
+      return wait;
+    }
     Optional<Wait> announcement = announceHandover();
-    return start.or(this::waitForCopies).or(this::waitForLayoutFiles).or(() -> announcement);
+    return wait.or(() -> announcement);
+  }
+
+  private boolean isCopyNearlyComplete() {
+    long minMillis = Positions.getMicros(findDecidedPosition()) / 1000 - FINAL_COPY_SPAN.toMillis();
+    Predicate<LayoutProgress> isNearlyReady =
+        progress ->
+            !progress.needsLayoutFile()
+                && testReplica(progress, replica -> replica.copiedThrough().toEpochMilli() >= minMillis);
+    return successor.hasMajorities(Set.copyOf(listAnswering(isNearlyReady)))
+        && !hasAnswer(progress -> successor.hasNode(progress.node()) && !isNearlyReady.test(progress));
+  }
+
+  private long findDecidedPosition() {
+    return progressByNode.values().stream().mapToLong(LayoutProgress::decidedPosition).max().orElse(0);
   }
 
   private Optional<Wait> waitForLayoutFiles() {
@@ -240,10 +264,8 @@ final class ChangeDriver {
   }
 
   private Optional<Wait> announceHandover() {
-    long decidedPosition =
-        progressByNode.values().stream().mapToLong(LayoutProgress::decidedPosition).max().orElse(0);
     try {
-      return calls.announceHandover(layouts, decidedPosition)
+      return calls.announceHandover(layouts, findDecidedPosition())
           ? Optional.empty()
           : Optional.of(new Wait("announcing", "the handover follows within 6 s"));
     } catch (RequestException error) {

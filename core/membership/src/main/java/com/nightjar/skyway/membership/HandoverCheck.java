@@ -12,13 +12,8 @@ import com.nightjar.skyway.model.RequestException;
 public final class HandoverCheck {
   private HandoverCheck() {}
 
-  /** Raises {@link RequestException} unless the successor in {@code edit} may take over. */
-  public static void checkHandover(
-      long baseVersion,
-      LayoutEdit edit,
-      ClusterLayouts layouts,
-      StageReports reports,
-      Observation observation) {
+  /** Returns the successor that {@code edit} names. An announcement needs no more than that. */
+  public static Layout requirePrepared(LayoutEdit edit, ClusterLayouts layouts) {
     Layout successor = layouts.successor();
     if (successor == null
         || !successor.id().toString().equals(edit.successorId())
@@ -27,6 +22,17 @@ public final class HandoverCheck {
           "layout %s is not a prepared successor of %s; use 'skyway layout change'",
           edit.successorId(), edit.predecessorId());
     }
+    return successor;
+  }
+
+  /** Raises {@link RequestException} unless the successor in {@code edit} may take over. */
+  public static void checkHandover(
+      long baseVersion,
+      LayoutEdit edit,
+      ClusterLayouts layouts,
+      StageReports reports,
+      Observation observation) {
+    Layout successor = requirePrepared(edit, layouts);
     Configuration configuration = observation.configuration();
     if (baseVersion > configuration.getVersion()
         || LayoutEdit.isArchiveOutdated(

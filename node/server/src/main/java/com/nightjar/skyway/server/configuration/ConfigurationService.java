@@ -5,6 +5,8 @@ import com.nightjar.skyway.api.AppliedSet;
 import com.nightjar.skyway.api.ConfigurationAnswer;
 import com.nightjar.skyway.api.ViolationsAnswer;
 import com.nightjar.skyway.membership.CorridorExtensions;
+import com.nightjar.skyway.membership.HandoverCheck;
+import com.nightjar.skyway.membership.Layout;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.AirspaceRules;
 import com.nightjar.skyway.model.Configuration;
@@ -233,7 +235,7 @@ public final class ConfigurationService {
     if (edit instanceof LayoutEdit layoutEdit) {
       layouts.checkEdit(change.baseVersion(), layoutEdit);
     } else if (edit instanceof HandoverAnnouncement announcement) {
-      layouts.checkEdit(change.baseVersion(), announcement.createHandover());
+      Layout _ = HandoverCheck.requirePrepared(announcement.createHandover(), layouts.getLayouts());
     }
     if (edit instanceof OperatorSettings settings
         && settings.suspended()

@@ -10,7 +10,7 @@ while its peers idled. A cut also had to follow the curve, so 41% of the rush's 
 
 `ShardCostModel` gives each node's cores without its idle cost. Its first costs of a request (64 µs), an entry (21), an append (18) and a packet
 (70) came from an outside model, and the next two sections use them. [Measurements](shard-packets.md) then gave 150, 24, 35 and 165. With those, 3%, 13% and 31% of plans cross
-4, 17 and 78 shards; that change has no measured gain by itself. The cost of a vote and the packet rates' limits are guesses. A plan is taken to come from the region nearest to its home zone, and to be routed to its home node.
+4, 17 and 78 shards; that change has no measured gain by itself. [Today's costs](#moving-demand-and-new-costs) are lower. The cost of a vote and the packet rates' limits are guesses. A plan is taken to come from the region nearest to its home zone, and to be routed to its home node.
 
 `ShardMapSearch` anneals groups of zones in five levels, from half of a shard's traffic down to 0.5%. The penalty is the sum of the nodes'
 cores to the eighth power, times e^(4 × the share that crosses). A corridor network is placed like a zone. The work is counted, not timed, so
@@ -53,6 +53,38 @@ I expected CPU cost alone to keep crossings low. It does not, because nodes belo
 showed that a move must not empty a shard, which is now forbidden.
 
 The search over ranges is in cd7baca.
+
+## Moving demand and new costs
+
+The rush gained a peak that moves, and flights between metros. `init` read only the first 200,000 operations, which at 40,000/s are the first position of that peak, and the search minimized the mean over time.
+Now the sample comes from the whole file with its real regions. It is divided into 12 periods of equally many plans, and the penalty sums over all periods.
+
+The costs were refitted to twelve machines of 4 cores at 40,000 and 70,000/s: 60 µs for a request, 12 for an append and 18 for an entry. Those machines differed by 30%, so these are rough slopes.
+The packet's 65 µs is the [marginal cost](shard-packets.md) measured earlier. The vote's 5 µs and a node's base of 0.3 core are guesses.
+
+**All figures here are modelled**, with the new costs, at 80,000, 250,000 and 500,000 operations/s. Seed 1 gave a sample of 200,000 operations and, in another run, the 600,000 that judge it. The same seed tuned the search.
+Each generator process has a peak of its own, so there are two workloads. Each cell is the busiest node's cores in its busiest period, and the percentage that crosses.
+
+| generators | search | 4 shards | 17 | 80 |
+|---|---|---|---|---|
+| 1 | the earlier one, on a sample of the whole run | 2.30, 11 | 2.50, 23 | 3.18, 30 |
+| | power 8, crossing weight 8 (f45bafe10) | 2.05, 11 | 2.52, 22 | 2.99, 29 |
+| | power 8, weight 2 | 1.83, 12 | 2.21, 25 | 2.74, 35 |
+| | power 8, weight 0.5 | 1.82, 14 | 2.11, 27 | 2.75, 38 |
+| | **power 16, weight 3** | 1.58, 16 | 1.96, 31 | 2.69, 36 |
+| 4 | the earlier one | 1.70, 11 | 2.29, 23 | 2.89, 30 |
+| | power 8, weight 8 | 1.65, 9 | 2.34, 17 | 2.97, 26 |
+| | power 8, weight 2 | 1.49, 10 | 2.14, 21 | 2.73, 30 |
+| | **power 16, weight 3** | 1.40, 11 | 1.84, 27 | 2.60, 32 |
+
+With four generators the mean node has 0.87, 0.96 and 0.66 cores, against 0.87, 0.91 and 0.65 before. So the busiest has 1.6, 1.9 and 3.9 times the mean. The search takes 6 to 8 s of CPU.
+
+- **The periods alone**, with the earlier costs and one generator, took the busiest node from 4.4, 5.0 and 6.8 cores to 2.5, 3.4 and 4.9. The real regions alone changed nothing.
+- **A map suits the movement in its sample.** One made for a single generator had 1.91 cores at 4 shards under four, which is worse than the earlier map. So `bench generate --parts` writes what several generators send.
+- **I tuned the crossing weight before I added the base.** The base flattens the penalty, so the first version bought few crossings and lost the whole gain. A higher power restored it.
+- Three times the work gained at most 7%, and once lost 8%. A fifth or four times the temperature gained nothing.
+- **The national corridor network is the bound at 80 shards.** 8% of the rush touches that one zone. At 500,000/s its shard decides 40,000 plans a second from 79 neighbours, which is 2.6 cores at its busiest node.
+  Flights through it conflict with each other once a choice constraint links their corridors, so copies of the network would not be independent.
 
 ## Without a sample
 

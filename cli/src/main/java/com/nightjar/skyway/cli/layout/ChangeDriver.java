@@ -220,13 +220,18 @@ final class ChangeDriver {
     Predicate<LayoutProgress> isNearlyReady =
         progress ->
             !progress.needsLayoutFile()
-                && testReplica(progress, replica -> replica.copiedThrough().toEpochMilli() >= minMillis);
+                && testReplica(
+                    progress, replica -> replica.copiedThrough().toEpochMilli() >= minMillis);
     return successor.hasMajorities(Set.copyOf(listAnswering(isNearlyReady)))
-        && !hasAnswer(progress -> successor.hasNode(progress.node()) && !isNearlyReady.test(progress));
+        && !hasAnswer(
+            progress -> successor.hasNode(progress.node()) && !isNearlyReady.test(progress));
   }
 
   private long findDecidedPosition() {
-    return progressByNode.values().stream().mapToLong(LayoutProgress::decidedPosition).max().orElse(0);
+    return progressByNode.values().stream()
+        .mapToLong(LayoutProgress::decidedPosition)
+        .max()
+        .orElse(0);
   }
 
   private Optional<Wait> waitForLayoutFiles() {

@@ -3,8 +3,9 @@ package com.nightjar.skyway.replica;
 import com.nightjar.skyway.model.BinaryReader;
 import com.nightjar.skyway.model.BinaryWriter;
 import com.nightjar.skyway.model.PlanRecord;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.TreeMap;
 
 /** Plans in position order. No plan of the query at or below {@code completeThrough} is missing. */
 public record PlanPage(List<PlanRecord> records, long completeThrough) {
@@ -19,17 +20,21 @@ public record PlanPage(List<PlanRecord> records, long completeThrough) {
   /** Merges the pages of several partitions, of which only some may know a plan's replacement. */
   public static PlanPage mergePages(List<PlanPage> pages, int limit) {
     long completeThrough = pages.stream().mapToLong(PlanPage::completeThrough).min().orElseThrow();
-    TreeMap<Long, PlanRecord> recordByPosition = new TreeMap<>();
-    pages.forEach(page ->
-        page.records.forEach(record ->
-            recordByPosition.merge(
-                record.getPosition(),
-                record,
-                (first, second) -> first.replacement() != null ? first : second)));
-    List<PlanRecord> records =
-        List.copyOf(recordByPosition.headMap(completeThrough, true).values());
+    List<PlanRecord> copies = new ArrayList<>();
+    pages.forEach(page -> copies.addAll(page.records));
+    copies.sort(Comparator.comparingLong(PlanRecord::getPosition));
+    List<PlanRecord> records = new ArrayList<>(copies.size());
+    for (PlanRecord copy : copies) {
+      if (copy.getPosition() > completeThrough) {
+        break;
+      } else if (records.isEmpty() || records.getLast().getPosition() != copy.getPosition()) {
+        records.add(copy);
+      } else if (records.getLast().replacement() == null) {
+        records.set(records.size() - 1, copy);
+      }
+    }
     return records.size() <= limit
-        ? new PlanPage(records, completeThrough)
+        ? new PlanPage(List.copyOf(records), completeThrough)
         : new PlanPage(records.subList(0, limit), records.get(limit - 1).getPosition());
   }
 }

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.feed;
 
+import com.nightjar.skyway.model.CellGroups;
 import com.nightjar.skyway.model.Closures;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.PlanCodec;
@@ -15,11 +16,10 @@ import com.nightjar.skyway.server.request.RemovedPlans;
 import com.nightjar.skyway.server.request.ReplicaCalls;
 import com.nightjar.skyway.server.request.RequestContext;
 import com.nightjar.skyway.server.security.Caller;
+import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +29,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -53,13 +52,30 @@ final class FeedPage {
    */
   private static final int MAX_CLOSURE_COUNT = 16;
 
+  /** What one operator is told, or the authority. Most audiences have no subscriber. */
+  private static final class Audience {
+    final List<PlanRecord> ownRecords = new ArrayList<>();
+
+    /** The plans with effects, and from the first listing on also the other own plans. */
+    final SortedMap<Long, Notice> notices = new TreeMap<>();
+
+    synchronized Collection<Notice> listNotices(long after) {
+      for (PlanRecord record : ownRecords) {
+        notices.putIfAbsent(record.getPosition(), new Notice(record, Set.of(), Set.of(), Set.of()));
+      }
+      ownRecords.clear();
+      return notices.tailMap(after + 1).values();
+    }
+  }
+
   private final long start;
   private final ReadResult<PlanPage> result;
   private final ReadBound bound;
   private final Set<Long> withdrawalPositions = new HashSet<>();
   private final Map<PlanId, Long> positionByNamedPlan = new ConcurrentHashMap<>();
-  private final SortedMap<Long, Notice> allNotices = new TreeMap<>();
-  private final Map<String, SortedMap<Long, Notice>> noticesByOperator = new HashMap<>();
+  private final List<PlanRecord> activeClosures = new ArrayList<>();
+  private final Audience authority = new Audience();
+  private final Map<String, Audience> audienceByOperator = new HashMap<>();
 
   /** {@code bound} finds the targets of the plans. */
   FeedPage(long start, ReadResult<PlanPage> result, ReadBound bound) {
@@ -96,8 +112,6 @@ final class FeedPage {
     List<PlanId> targetIds =
         records.stream().flatMap(record -> listReplaced(record.decided()).stream()).toList();
 
-    Iterator<PlanRecord> activeRecords =
-        records.stream().filter(FeedPage::hasActiveClosure).iterator();
     Map<PlanId, String> ownerByTarget = new ConcurrentHashMap<>();
     Set<PlanId> closureIds = ConcurrentHashMap.newKeySet();
     return replica
@@ -109,7 +123,8 @@ final class FeedPage {
             target -> {
               ownerByTarget.put(target.getId(), getOwner(target));
               positionByNamedPlan.put(target.getId(), target.position());
-              if (bound.mode() != ReadBound.Mode.UNORDERED && hasClosure(target)) {
+              if (bound.mode() != ReadBound.Mode.UNORDERED
+                  && hasClosure(target, new CellGroups())) {
                 closureIds.add(target.getId());
               }
             })
@@ -123,7 +138,7 @@ final class FeedPage {
         .thenAccept(_ -> records.forEach(record -> addVerdict(record, ownerByTarget)))
         .thenCompose(_ ->
             Futures.visitAll(
-                activeRecords,
+                activeClosures.iterator(),
                 record ->
                     closures.visitCoveredFlights(
                         context,
@@ -172,11 +187,8 @@ final class FeedPage {
 
   /** Returns what {@code caller} is told of the plans above {@code after}. */
   Collection<Notice> listNotices(Caller caller, long after) {
-    SortedMap<Long, Notice> notices =
-        caller.mayReadAll()
-            ? allNotices
-            : noticesByOperator.getOrDefault(caller.operator(), Collections.emptySortedMap());
-    return after >= getEnd() ? List.of() : notices.tailMap(after + 1).values();
+    Audience audience = caller.mayReadAll() ? authority : audienceByOperator.get(caller.operator());
+    return audience == null || after >= getEnd() ? List.of() : audience.listNotices(after);
   }
 
   /** Returns whether the plan covers flights, or replaces another operator's plan. */
@@ -194,7 +206,8 @@ final class FeedPage {
     if (record.decided().getId().isChange()) {
       return;
     }
-    var _ = getNotices(record, getOwner(record.decided()));
+    authority.ownRecords.add(record);
+    getAudience(getOwner(record.decided())).ownRecords.add(record);
     for (PlanId id : listReplaced(record.decided())) {
       // A target is missing if 0.2.0 archived it or a forced recovery lost it, or, in an unordered
       // page, until its shard answers.
@@ -209,11 +222,13 @@ final class FeedPage {
 
   /** Creates or finds the notices of {@code record} for the authority and for {@code owner}. */
   private List<Notice> getNotices(PlanRecord record, String owner) {
-    SortedMap<Long, Notice> ownerNotices =
-        noticesByOperator.computeIfAbsent(owner, _ -> new TreeMap<>());
     return List.of(
-        allNotices.computeIfAbsent(record.getPosition(), _ -> new Notice(record)),
-        ownerNotices.computeIfAbsent(record.getPosition(), _ -> new Notice(record)));
+        authority.notices.computeIfAbsent(record.getPosition(), _ -> new Notice(record)),
+        getAudience(owner).notices.computeIfAbsent(record.getPosition(), _ -> new Notice(record)));
+  }
+
+  private Audience getAudience(String operator) {
+    return audienceByOperator.computeIfAbsent(operator, _ -> new Audience());
   }
 
   private static String getOwner(DecidedPlan plan) {
@@ -226,28 +241,29 @@ final class FeedPage {
         : List.of();
   }
 
-  private static ReadResult<PlanPage> limitClosures(ReadResult<PlanPage> result) {
-    List<PlanRecord> records = result.value().records();
-    int limit =
-        IntStream.range(0, records.size())
-            .filter(index -> hasActiveClosure(records.get(index)))
-            .skip(MAX_CLOSURE_COUNT)
-            .findFirst()
-            .orElse(records.size());
-    return limit == records.size()
-        ? result
-        : new ReadResult<>(
-            result.through(),
-            PlanPage.mergePages(List.of(result.value()), limit),
-            result.isStale(),
-            result.costMicros());
+  /** Fills {@link #activeClosures}, and ends the page before a closure beyond their limit. */
+  private ReadResult<PlanPage> limitClosures(ReadResult<PlanPage> whole) {
+    List<PlanRecord> records = whole.value().records();
+    CellGroups buffer = new CellGroups();
+    for (int index = 0; index < records.size(); index++) {
+      if (!records.get(index).isActive() || !hasClosure(records.get(index).decided(), buffer)) {
+        continue;
+      }
+      if (activeClosures.size() == MAX_CLOSURE_COUNT) {
+        return new ReadResult<>(
+            whole.through(),
+            PlanPage.mergePages(List.of(whole.value()), index),
+            whole.isStale(),
+            whole.costMicros());
+      }
+      activeClosures.add(records.get(index));
+    }
+    return whole;
   }
 
-  private static boolean hasActiveClosure(PlanRecord record) {
-    return record.isActive() && hasClosure(record.decided());
-  }
-
-  private static boolean hasClosure(DecidedPlan plan) {
-    return !Closures.listClosures(plan.plan().decodePlan()).isEmpty();
+  /** Decodes a flight without constraints only into {@code buffer}. */
+  private static boolean hasClosure(DecidedPlan plan, CellGroups buffer) {
+    return !PlanCodec.decodeEffects(plan.plan().content(), buffer).constraints().isEmpty()
+        && !Closures.listClosures(plan.plan().decodePlan()).isEmpty();
   }
 }

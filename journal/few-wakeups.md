@@ -25,7 +25,49 @@ The price: the connections between shards stay on the first thread, so a long st
 A poll may take an eighth of a region's slack instead of a twelfth, down to one poll in each flush interval. The [tolerance](frame-pacing.md) may reach two flush intervals instead of one.
 A prototype used all of the slack, and raised the simulated median from 74 to 81 ms. This takes less, because slack also hides collector pauses.
 
+## At 40,000 operations/s
+
+Twelve nodes ran as deployed on one 32-core EPYC, unchecked, with b7152a8d9. Cores are those of seconds 10 to 25 of the load, or 15 to 25 at the lower rate.
+
+| operations/s | all | partitions | API | protocol | store | log | compilers | p50 / p99, ms | stolen cores |
+|---|---|---|---|---|---|---|---|---|---|
+| 1,000 | 3.36 | 0.54 | 0.50 | 1.37 | 0.07 | 0.44 | 0.20 | 75 / 89 | 0 |
+| 40,000 | 16.5 | 6.4 | 3.6 | 3.2 | 1.4 | 1.0 | 0.7 | 84 / 102 | 2.4 |
+| 40,000 | 16.6 | 6.8 | 3.6 | 3.3 | 1.1 | 0.9 | 0.7 | 86 / 103 | 4.1 |
+| 40,000, with the parallel collector and default inlining | 18.0 | 6.7 | 3.7 | 3.6 | 1.1 | 0.9 | 1.4 | 85 / 134 | 1.9 |
+
+Dallas's API threads took 55 µs for a request, and the other regions' 103. That fits 36 µs for a request and 215 µs for a wake-up, so I expected larger batches to save about 3 cores.
+
+## Spending all slack: rejected
+
+Seven regions have 14 to 26 ms of slack. In a prototype they read requests and passed on commits once in a quarter or a third of it, woke the API once for all partitions, and gave their voters longer to sync.
+Twelve nodes on 11 cores changed the schedule every 5 s. The cores are those of the partition, API, protocol and log threads. Other work on the machine decided the p99s.
+
+| schedule | cores at 9,000/s | p50, ms | Dallas's API, ms/s | cores at 1,000/s | p50, ms |
+|---|---|---|---|---|---|
+| as released | 4.70 | 78.9 | 152 | 2.23 | 75.1 |
+| a quarter of the slack | 4.56 | 83.7 | 129 | 2.27 | 79.5 |
+| a third; votes get half of a link's margin, and idle links 18 ms | 4.29 | 85.6 | 117 | 2.13 | 81.2 |
+
+So 3% of the CPU time costs 5 ms at the median, and 9% costs 7 ms and brings a third of the plans as close to the p99 as Seattle's. On a busy host that would raise the p99. Commit f633b9dc5 has a simpler form of the second row.
+
+The guess was wrong because the busy links are those without slack. By the intervals, about 40% of the frames pass between the five slowest regions and their critical voters, and a millisecond there is a millisecond of the p99.
+Frames fell by only 5%. This machine's wake-ups also cost less than half of the EPYC's, so the gain there may be higher; it was not measured.
+
+## JVM options
+
+Two nodes of one cluster took 4,000 requests/s each, at the same time, with different options. Each row is one run.
+
+| option | CPU time under load | verdict |
+|---|---|---|
+| a young generation of 384 MiB, and a longer allocation prefetch | equal | rejected |
+| no loop unrolling, vectorization, peeling or range-check elimination | 2% less, and 15% less compiler time | rejected: with similar options the engine alone took 3% more, and a lossy link's packets about a third more |
+| that, fewer loop passes, and inlining of a receiver with half of the calls | 3% less, and 7% less compiler time | likewise |
+
+On one processor, C2 now compiles only the cipher and `core/link` (`single-core.directives`). Three such nodes at 2,100 operations/s in all had a protocol thread of 0.144 core with C1 alone, and 0.093 with the directives.
+`DatagramWarmUp` took 5.2 s with C1, 2.7 s with C2 for the cipher, 0.6 s with the link too, and 0.5 s with all of C2. The collector no longer has more threads than the machine has processors; that was not timed.
+
 ## What remains
 
-**Neither change's gain has been measured at 40,000 operations/s.** Collector pauses, compiler time and the API's wake-ups are unchanged.
+The load probe no longer wakes an idle API thread, which was up to 160 of the API's 480 wake-ups a second at 1,000/s.
 A leader knows when its next commit is due, so at a low rate it could poll often only then.

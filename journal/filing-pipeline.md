@@ -24,8 +24,8 @@ copy of the targets' authorization. The API still reads targets for `/amend`, a 
 | its allocation, bytes | 2,460 | 1,780 |
 | a plan in a response, on a client, µs | 5.1, 5.5, 4.9 | 10.6, 9.3, 8.9 |
 
-The last row is the price: data binding hands over a Jackson parser, whose value is copied for the scanner. It slows listings with content, and so backups; that was not measured end to end.
-`skyway submit` copies each plan too, so its errors name the plan's line but no longer its index in an array.
+The last row was the price: data binding hands over a Jackson parser, whose value was copied for the scanner. `skyway submit` copied each plan too, so its errors lost the plan's index in an array.
+Since b4787876e the scanner reads the value in the original bytes, and Jackson only skips it. A plan of two reservations then took 3.2 to 3.8 µs, against 4.3 to 5.7 before and 3.2 to 3.5 in 0.3.0 (four rounds of one run each).
 
 Both builds read 900,000 seeded plans, most of them mutated. Ids, encodings, zones, deadlines and error messages are identical. At first 2,404 messages differed, because the second parse finished a string while
 its current token was still the name. One difference is known: the limit of 1,000 on a number now counts characters, not digits. `JsonInputTest` keeps a comparison with Jackson.
@@ -82,3 +82,42 @@ The second was the feeds, whose four groups of threads took 1.2 cores: every sub
 its events on the thread that read them, for up to 0.3 s. Those threads take 0.48 core; about 0.13 of the gain is on the reader, whose store also changed.
 
 A conversion of coordinates still takes 0.8 ms, about a third of it in H3's `cellToBoundary`. A warm unary gRPC call takes about 130 µs of the API threads, half of it in the library's transport. The warm-up sends no gRPC.
+
+# Second round
+
+## Independent checks
+
+| check | result |
+|---|---|
+| 120,000 generated plans, against 0.3.0's parser: byte order marks, UTF-16 and UTF-32, Windows-1252, escapes, repeated fields, huge numbers, damaged bytes | 63,566 were accepted. Ids and error codes were equal, except for one plan above 0.3.0's limit of triples. |
+| Reading the code | The copy for the scanner turned `1e999` into the string `Infinity`, which a file or a UTF-16 request could then use as a reference. Fixed with the copy's removal; see `PlanFileReaderTest`. |
+| 147 requests on a secure node: three kinds of target, seven pairs of token and operator, and seven ways to name a target | No plan was replaced without the right to it. |
+
+## A request at its receiver
+
+Two secure regions on three shared cores each received 4,000 operations/s. The API threads took 58 to 64 µs for a request, and filing and reads took about 18 µs of the partitions. **The target of 45 µs is missed.**
+No method has more than 4% of either profile.
+
+| share of the API threads | % |
+|---|---|
+| answers: encoding, frames and budgets | 17 |
+| sockets and TLS | 21 |
+| validation, encoding, hash, zones and cost | 13 |
+| parsing | 13 |
+| HPACK, two fifths of it the Huffman code of tokens | 10 |
+| headers and token | 7 |
+| admission, polling, routing and futures | 19 |
+
+**One pass from the bytes to the encoding was not built.** It could save at most half of the two rows of 13%, or 8 µs, and needs a second copy of the canonical form. Neither were batches for the sequencer: posting a proposal is under 1% of the partitions' time.
+The second authentication of a request is gone (1bf8c9467); it was about 3% of the API threads.
+
+## The other interfaces again
+
+The figures are in [performance](../docs/performance.md#calls-beside-the-rush).
+
+| gap | cause and change | gain |
+|---|---|---|
+| One open feed costs its node CPU time for every plan of the cluster | Each plan was decoded twice in full, and got two notices with six sets. Notices are now built for subscribers only. | 0.033 to 0.020 core of the feed's thread at 8,000/s, on two nodes of one run. The reader's 0.056 is unchanged; a third of it is RocksDB seeks for each page. |
+| Coordinates take 0.8 ms | H3's cell boundaries are cached. | 0.5 ms, for random routes within 1,000 km²; one run each |
+| `max_delay_seconds` takes three round trips | Its lookup is a latest listing, which alone took 113 ms. It must precede the filing, or a flight could be booked twice. | Not changed. |
+| A call's queries each wait for a poll of the API | Waking the API for them (6415428a8) left a clearance at 89 ms. | None shown, so it was removed. |

@@ -49,3 +49,8 @@ which at this rate holds two or three requests, so only longer poll intervals lo
 - The receive windows are not enforced, because bodies are consumed on arrival and `BufferBudget` bounds them.
 - The first frame need not be SETTINGS, and DATA for a closed stream is ignored without a reset.
 - A client that does not read is closed at about 2 MiB of unsent frames, instead of at a count of control frames.
+
+## Real clients
+
+An independent test on one secure node found no defect. Node sent 6,000 concurrent requests with resets, trailers and bodies in pieces of 7 bytes, and 1,500 of the answers were matched to their plans. It read listings with windows
+from 1 byte to 2 GiB, and sent bodies at and above the limit. curl, `nghttp`, `h2load` and the JDK's client covered `Expect`, early refusals and CONTINUATION frames.

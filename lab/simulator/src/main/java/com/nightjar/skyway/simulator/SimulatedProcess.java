@@ -171,8 +171,10 @@ final class SimulatedProcess implements SequencerEnvironment {
       protocolThread.postTask(
           () -> sequencer.receiveMessage(sender, category, ByteBuffer.wrap(message)));
     } else {
-      workerThreads
-          .get(WorkerLayout.NETWORK_WORKER)
+      // The protocol thread stands for that of the workers' sockets.
+      (category == MessageCategory.WORKER && registry.getLayout().getReadWorker() > 1
+              ? protocolThread
+              : workerThreads.get(WorkerLayout.NETWORK_WORKER))
           .postTask(() -> workers.get(WorkerLayout.NETWORK_WORKER).receiveBatch(sender, message));
     }
   }

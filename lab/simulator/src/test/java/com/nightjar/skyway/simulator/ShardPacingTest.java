@@ -1,5 +1,10 @@
 package com.nightjar.skyway.simulator;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import com.nightjar.skyway.replica.Query;
+import com.nightjar.skyway.model.Zones;
+import com.nightjar.skyway.model.ShardMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.model.CellSet;
@@ -91,6 +96,38 @@ final class ShardPacingTest {
 
     assertThat(packetCount[0]).isLessThan(400);
     assertThat(exchanges).map(script::awaitStatus).containsOnly(Status.ADMITTED);
+    script.checkPromises();
+  }
+
+  /** The shorter interval sends batches through the workers' sockets, and the longer with polls. */
+  @ParameterizedTest
+  @ValueSource(longs = {2_000, FLUSH_INTERVAL_MICROS})
+  void longStepOfOneWorkerDelaysNoRequestForAnother(long flushIntervalMicros) {
+    ScriptedCluster script =
+        new ScriptedCluster(new SimulationConfig(1, 3, 2, 2, flushIntervalMicros, 0, PlantedBug.NONE));
+    ShardMap shardMap = script.cluster.getAirspace().getShardMap();
+    // The second partition of a shard belongs to the second worker.
+    long cell =
+        IntStream.range(0, SmallAirspace.METRO_COUNT * 3)
+            .mapToLong(index -> script.cluster.getAirspace().getCell(index / 3, index % 3))
+            .filter(candidate -> shardMap.getPartition(Zones.getCellZone(candidate)) % 2 == 1)
+            .findFirst()
+            .orElseThrow();
+    int shard = shardMap.getShard(Zones.getCellZone(cell));
+    SimulatedNode node = script.getNode(shard, 0);
+    node.setThreadCount(2);
+    node.restartNode();
+    script.simulator.startCluster();
+    script.loop.runFor(2 * ScriptedCluster.SECOND_MICROS);
+    script.connectShards();
+
+    // The workers follow the protocol and disk threads.
+    node.getProcess().listThreads().get(2).stallFor(100_000);
+    var exchange =
+        script.sendQuery(script.getNode(1 - shard, 0), new Query.Occupancy(CellSet.of(cell), ScriptedCluster.WINDOW));
+    script.awaitResult(exchange);
+
+    assertThat(exchange.receiveMicros - exchange.sendMicros).isLessThan(20_000);
     script.checkPromises();
   }
 

@@ -57,7 +57,6 @@ public sealed interface WorkerMessage {
   record PeerBatch(int senderNode, boolean isSenderHealthy, List<PeerMessage> messages)
       implements WorkerMessage {}
 
-  /** An encoded batch from another node's worker, which came in its sequencer's packet. */
-  @SuppressWarnings("ArrayRecordComponent") // Nobody modifies or compares the array.
-  record RelayedBatch(int senderNode, byte[] batch) implements WorkerMessage {}
+  /** A batch from another node could not be decoded, and is only counted. */
+  record MalformedBatch() implements WorkerMessage {}
 }

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.replica.peer;
 
+import com.nightjar.skyway.replica.message.BatchDispatcher;
 import com.nightjar.skyway.model.BinaryWriter;
 import com.nightjar.skyway.replica.MessageCategory;
 import com.nightjar.skyway.replica.ReplicaConfig;
@@ -112,8 +113,7 @@ public final class Outbox {
     ByteBuffer batch = prependReport(messages);
     if (node == config.nodeIndex()) {
       // A call returns here if the node to which this one has handed it off fails.
-      environment.postToWorker(
-          WorkerLayout.NETWORK_WORKER, new WorkerMessage.RelayedBatch(node, batch.array()));
+      new BatchDispatcher(config, environment, registry.getLoads()).dispatchBatch(node, batch.array());
     } else if (immediateNodes.get(node)
         || messages.length > MAX_RELAY_BYTES
         || config.flushIntervalMicros() < MIN_RELAY_FLUSH_INTERVAL_MICROS) {

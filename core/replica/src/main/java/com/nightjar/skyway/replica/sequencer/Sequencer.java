@@ -1,5 +1,6 @@
 package com.nightjar.skyway.replica.sequencer;
 
+import com.nightjar.skyway.replica.message.BatchDispatcher;
 import com.nightjar.skyway.link.LinkState;
 import com.nightjar.skyway.model.BinaryReader;
 import com.nightjar.skyway.model.BinaryWriter;
@@ -60,6 +61,7 @@ public final class Sequencer {
   private final StatusRegistry registry;
   private final EventPublisher events;
   private final MessageBatcher<ProposalMessage> batcher;
+  private final BatchDispatcher dispatcher;
   private final PacketPacer pacer;
   private final Stamper stamper;
   private final Forwarder forwarder;
@@ -91,7 +93,8 @@ public final class Sequencer {
     if (config.generation().hasPredecessor()) {
       replicator.markSuccessor();
     }
-    pacer = new PacketPacer(config.topology().nodes().size(), config.flushIntervalMicros());
+    dispatcher = new BatchDispatcher(config, environment, registry.getLoads());
+ pacer = new PacketPacer(config.topology().nodes().size(), config.flushIntervalMicros());
     batcher = new MessageBatcher<>(ProposalMessage.CODEC, this::sendBatch);
     stamper = new Stamper(config.nodeIndex(), replicator, registry);
     forwarder = new Forwarder(config, replicator, stamper, batcher, counters);
@@ -292,8 +295,7 @@ public final class Sequencer {
       switch (ProposalMessage.CODEC.readMessage(reader)) {
         case ProposalMessage.Forward(Proposal proposal) -> proposePlan(proposal);
         case ProposalMessage.Relay(byte[] batch) ->
-            environment.postToWorker(
-                WorkerLayout.NETWORK_WORKER, new WorkerMessage.RelayedBatch(senderNode, batch));
+            dispatcher.dispatchBatch(senderNode, batch);
         case ProposalMessage.PacketInterval(long micros) ->
             pacer.recordRequestedInterval(senderNode, micros);
         case ProposalMessage.ForwardedFrame frame -> frameForwarder.receiveFrame(senderNode, frame);

@@ -30,7 +30,7 @@ import com.nightjar.skyway.replica.message.StreamEvent;
 import com.nightjar.skyway.replica.message.WorkerMessage;
 import com.nightjar.skyway.replica.partition.EngineFactory;
 import com.nightjar.skyway.replica.partition.Partition;
-import com.nightjar.skyway.replica.peer.BatchDispatcher;
+import com.nightjar.skyway.replica.message.BatchDispatcher;
 import com.nightjar.skyway.replica.peer.Outbox;
 import com.nightjar.skyway.replica.peer.ShardDirectory;
 import com.nightjar.skyway.replica.status.Counter;
@@ -176,16 +176,9 @@ public final class Worker {
     publishStatistics();
   }
 
-  /**
-   * Passes on a batch from another node. Only {@link WorkerLayout#NETWORK_WORKER} gets this call.
-   */
+  /** Passes on a batch from another node. Any thread may call it. */
   public void receiveBatch(int senderNode, byte[] batch) {
-
-    try {
-      dispatcher.dispatchBatch(senderNode, batch);
-    } catch (MalformedDataException _) {
-      counters.incrementCounter(Counter.MALFORMED_MESSAGES);
-    }
+    dispatcher.dispatchBatch(senderNode, batch);
   }
 
   public void handleMessage(WorkerMessage message) {
@@ -193,8 +186,7 @@ public final class Worker {
       case WorkerMessage.SubmitPlan request -> coordinator.submitPlan(request);
       case WorkerMessage.StreamEvents batch -> receiveEvents(batch);
       case WorkerMessage.RunQuery<?> request -> coordinator.runQuery(request);
-      case WorkerMessage.RelayedBatch(int senderNode, byte[] batch) ->
-          receiveBatch(senderNode, batch);
+      case WorkerMessage.MalformedBatch _ -> counters.incrementCounter(Counter.MALFORMED_MESSAGES);
       case WorkerMessage.PeerBatch batch -> {
         directory.recordMessage(batch.senderNode(), batch.isSenderHealthy());
         batch.messages().forEach(peerMessage -> handlePeerMessage(batch.senderNode(), peerMessage));

@@ -127,7 +127,7 @@ public final class WorkerInbox {
       case WorkerMessage.StreamEvents _, WorkerMessage.Report _, WorkerMessage.ProposalRefused _ ->
           streamQueue.add(message);
       case WorkerMessage.PeerBatch batch -> postBatch(batch);
-      case WorkerMessage.RelayedBatch _ -> addUnlessFull(controlQueue, message);
+      case WorkerMessage.MalformedBatch _ -> addUnlessFull(controlQueue, message);
       default -> controlQueue.add(message);
     }
   }

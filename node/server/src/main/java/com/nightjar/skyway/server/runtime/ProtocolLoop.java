@@ -33,6 +33,7 @@ final class ProtocolLoop {
   /** The parked thread, if a proposal should wake it. */
   private volatile @Nullable Thread wakeableThread;
 
+  private boolean hasShardMessage;
   private long highestEntryPosition;
   private long reportedSequence;
 
@@ -62,7 +63,8 @@ final class ProtocolLoop {
     if (category == MessageCategory.BULK) {
       schedule.recordActivity(System.nanoTime());
     }
-    thread.runGuarded(() -> sequencer.receiveMessage(sourceNode, category, payload));
+    hasShardMessage |= category == MessageCategory.PROPOSAL;
+ thread.runGuarded(() -> sequencer.receiveMessage(sourceNode, category, payload));
   }
 
   private void runPoll() {
@@ -95,8 +97,9 @@ final class ProtocolLoop {
     }
     requestDueSync();
     // An idle worker's own timer is soon enough for watermarks.
-    if (!schedule.isIdle()) {
-      workerWakeup.run();
+    if (!schedule.isIdle() || hasShardMessage) {
+ hasShardMessage = false;
+ workerWakeup.run();
     }
     thread.getEventLoop().runNonBlockingTasks(0);
   }

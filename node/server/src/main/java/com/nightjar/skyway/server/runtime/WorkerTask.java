@@ -20,7 +20,7 @@ final class WorkerTask implements StepScheduler.Task {
   private final WorkerInbox inbox;
   private final MpscArrayQueue<WorkerMessage> requests =
       new MpscArrayQueue<>(MAX_QUEUED_REQUEST_COUNT);
-  private final BulkInbox shardInbox = new BulkInbox();
+  
   private final BulkInbox snapshotInbox = new BulkInbox();
   private final StepListener listener;
   private volatile boolean hasDeferredWork;
@@ -43,12 +43,9 @@ final class WorkerTask implements StepScheduler.Task {
     return requests.offer(request);
   }
 
-  /** Returns the queue of other nodes' live batches for {@link Worker#receiveBatch}. */
-  BulkInbox getShardInbox() {
-    return shardInbox;
-  }
+  
 
-  /** Returns the queue of their snapshot batches. */
+  /** Returns the queue of other nodes' snapshot batches for {@link Worker#receiveBatch}. */
   BulkInbox getSnapshotInbox() {
     return snapshotInbox;
   }
@@ -58,13 +55,13 @@ final class WorkerTask implements StepScheduler.Task {
     return hasDeferredWork
         || inbox.hasDeliverableMessage()
         || !requests.isEmpty()
-        || !shardInbox.isEmpty()
+        
         || !snapshotInbox.isEmpty();
   }
 
   @Override
   public boolean runStep() {
-    shardInbox.deliverMessages(BATCH_BYTES_PER_STEP, this::receiveBatch);
+    
     inbox.deliverMessages(worker::handleMessage);
     processRequests();
     boolean hasAnswered = worker.decidePlans();

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.runtime;
 
+import com.nightjar.skyway.replica.worker.Worker;
 import com.nightjar.skyway.replica.GenerationStatus;
 import com.nightjar.skyway.replica.IntervalTimer;
 import com.nightjar.skyway.replica.MessageCategory;
@@ -23,10 +24,15 @@ import java.util.stream.IntStream;
 final class WorkerThreads implements WorkerTask.StepListener {
   private static final long STATUS_INTERVAL_MICROS = 50_000;
 
+  /** The thread's stall detector needs a step this often. */
+  private static final long MAX_SOCKET_WAIT_NANOS = 500_000_000;
+
   private final StatusRegistry registry;
   private final WorkerSelector selector;
   private final List<WorkerTask> tasks = new ArrayList<>();
+  private final Worker networkWorker;
   private final WorkerTask networkTask;
+  private final CoreThread networkThread;
   private final StepScheduler decidingScheduler;
 
   /** The read worker waits for the disk, so it shares no thread. */
@@ -60,6 +66,14 @@ final class WorkerThreads implements WorkerTask.StepListener {
         new StepScheduler(List.of(tasks.get(readWorker)), List.of("reader"), () -> 0, failure);
     threads.addAll(decidingScheduler.listThreads());
     threads.addAll(readScheduler.listThreads());
+    networkWorker = replica.workers().get(WorkerLayout.NETWORK_WORKER);
+    if (readWorker == 1) {
+      // Its messages would wait for this thread anyway, and so they need no second wake-up.
+      networkThread = threads.getFirst();
+    } else {
+      networkThread = new CoreThread("worker-network", failure, this::pollSockets);
+      threads.add(networkThread);
+    }
   }
 
   List<StallDetector> createStallDetectors() {
@@ -78,8 +92,7 @@ final class WorkerThreads implements WorkerTask.StepListener {
 
   /** Returns the thread of the connections between shards. */
   CoreThread getNetworkThread() {
-    return threads.getFirst();
-  }
+    return networkThread; }
 
   /** Sets what runs after a batch of verdicts. */
   void setApiWakeup(Runnable wakeup) {
@@ -163,9 +176,16 @@ final class WorkerThreads implements WorkerTask.StepListener {
     readScheduler.wakeIfNeeded();
   }
 
-  /** Queues a message on the network thread, which looks for work before it sleeps. */
+  /** Runs on the network thread. */
   void handleMessage(int sourceNode, MessageCategory category, ByteBuffer payload) {
-    networkTask.getShardInbox().offerMessage(sourceNode, payload);
+    byte[] batch = new byte[payload.remaining()];
+    payload.get(batch);
+    networkThread.runGuarded(() -> networkWorker.receiveBatch(sourceNode, batch));
+    wakeIfNeeded();
+  }
+
+  private void pollSockets() {
+    networkThread.getEventLoop().run(MAX_SOCKET_WAIT_NANOS);
   }
 
   @Override

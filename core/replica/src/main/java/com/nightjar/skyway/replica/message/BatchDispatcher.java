@@ -1,16 +1,10 @@
-package com.nightjar.skyway.replica.peer;
+package com.nightjar.skyway.replica.message;
 
 import com.nightjar.skyway.model.BinaryReader;
 import com.nightjar.skyway.model.MalformedDataException;
 import com.nightjar.skyway.model.Steering;
 import com.nightjar.skyway.replica.ReplicaConfig;
 import com.nightjar.skyway.replica.WorkerLayout;
-import com.nightjar.skyway.replica.message.ConditionalVote;
-import com.nightjar.skyway.replica.message.NodeEnvironment;
-import com.nightjar.skyway.replica.message.PartitionMessage;
-import com.nightjar.skyway.replica.message.PeerMessage;
-import com.nightjar.skyway.replica.message.Vote;
-import com.nightjar.skyway.replica.message.WorkerMessage;
 import com.nightjar.skyway.replica.status.LoadReport;
 import com.nightjar.skyway.replica.status.NodeLoads;
 import java.util.ArrayList;
@@ -18,7 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Decodes a batch from another node's {@link Outbox}, and posts each message to its worker. */
+/** Decodes a batch from another node's workers, and posts each message to its worker. */
 public final class BatchDispatcher {
   private final ReplicaConfig config;
   private final WorkerLayout layout;
@@ -32,8 +26,17 @@ public final class BatchDispatcher {
     layout = new WorkerLayout(config);
   }
 
-  /** Posts nothing if it raises {@link MalformedDataException}. */
+  /** The thread that receives a batch calls this, so that no worker's step delays another's input. */
   public void dispatchBatch(int senderNode, byte[] batch) {
+    try {
+      postMessages(senderNode, batch);
+    } catch (MalformedDataException _) {
+      environment.postToWorker(WorkerLayout.NETWORK_WORKER, new WorkerMessage.MalformedBatch());
+    }
+  }
+
+  /** Posts nothing if it raises {@link MalformedDataException}. */
+  private void postMessages(int senderNode, byte[] batch) {
     BinaryReader reader = new BinaryReader(batch);
     LoadReport report = LoadReport.readFrom(reader, config.topology().nodes().size());
     Map<Integer, List<PeerMessage>> messagesByWorker = new LinkedHashMap<>();

@@ -98,6 +98,15 @@ final class LoadSpreadingTest {
   }
 
   @Test
+  void handsOffLittleToTheOnlyFastNodeOfAnOverloadedGroup() {
+    slowDownNode(slowNode);
+    slowDownNode(script.getNode(0, 1));
+    sendPlans(sibling, 500, script.getCell(0));
+
+    assertThat(getLoad(slowNode).handoff().sumPercent()).isLessThan(25);
+  }
+
+  @Test
   void ignoresOneStall() {
     sendPlans(slowNode, 100, script.getCell(0));
     slowNode.getProcess().listThreads().forEach(thread -> thread.stallFor(250_000));

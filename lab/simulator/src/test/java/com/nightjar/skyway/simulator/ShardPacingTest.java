@@ -1,18 +1,16 @@
 package com.nightjar.skyway.simulator;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import com.nightjar.skyway.replica.Query;
-import com.nightjar.skyway.model.Zones;
-import com.nightjar.skyway.model.ShardMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Reservation;
+import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Window;
+import com.nightjar.skyway.model.Zones;
 import com.nightjar.skyway.replica.Acknowledgement;
 import com.nightjar.skyway.replica.MessageCategory;
+import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.Submission;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +18,8 @@ import java.util.function.BiPredicate;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class ShardPacingTest {
   private static final long FLUSH_INTERVAL_MICROS = 6_000;
@@ -104,7 +104,8 @@ final class ShardPacingTest {
   @ValueSource(longs = {2_000, FLUSH_INTERVAL_MICROS})
   void longStepOfOneWorkerDelaysNoRequestForAnother(long flushIntervalMicros) {
     ScriptedCluster script =
-        new ScriptedCluster(new SimulationConfig(1, 3, 2, 2, flushIntervalMicros, 0, PlantedBug.NONE));
+        new ScriptedCluster(
+            new SimulationConfig(1, 3, 2, 2, flushIntervalMicros, 0, PlantedBug.NONE));
     ShardMap shardMap = script.cluster.getAirspace().getShardMap();
     // The second partition of a shard belongs to the second worker.
     long cell =
@@ -124,7 +125,9 @@ final class ShardPacingTest {
     // The workers follow the protocol and disk threads.
     node.getProcess().listThreads().get(2).stallFor(100_000);
     var exchange =
-        script.sendQuery(script.getNode(1 - shard, 0), new Query.Occupancy(CellSet.of(cell), ScriptedCluster.WINDOW));
+        script.sendQuery(
+            script.getNode(1 - shard, 0),
+            new Query.Occupancy(CellSet.of(cell), ScriptedCluster.WINDOW));
     script.awaitResult(exchange);
 
     assertThat(exchange.receiveMicros - exchange.sendMicros).isLessThan(20_000);

@@ -36,6 +36,11 @@ public final class LoadSpreader {
   /** The queueing delay of an idle node includes the sleep of its threads. */
   private static final long IDLE_QUEUE_DELAY_MICROS = 10_000;
 
+  /** A half-life of 1.4 s. An overloaded group's delays rise and fall faster than that. */
+  private static final double GROUP_DELAY_DECAY = 0.95;
+
+  private static final long MAX_GROUP_DELAY_MICROS = 500_000;
+
   /** The remaining requests keep the clients' copies of the shares current. */
   private static final int MAX_STEERED_PERCENT = 98;
 
@@ -56,6 +61,9 @@ public final class LoadSpreader {
   private final IntervalTimer timer = new IntervalTimer(INTERVAL_MICROS);
   private final Deque<Long> recentUpdateMicros = new ArrayDeque<>();
   private int siblingIndex;
+
+  /** The recent peak of the delay that a majority of the shard group has. */
+  private double groupDelayMicros;
 
   public LoadSpreader(ReplicaConfig config, StatusRegistry registry, Outbox outbox) {
     this.registry = registry;
@@ -91,6 +99,10 @@ public final class LoadSpreader {
     // A node that catches up refuses plans, and its delay says nothing of its later capacity.
     int activeDelayMicros =
         registry.hasPartition(partition -> !partition.isActive()) ? 0 : delayMicros;
+    groupDelayMicros =
+        Math.max(
+            groupDelayMicros * GROUP_DELAY_DECAY,
+            Math.min(MAX_GROUP_DELAY_MICROS, registry.getGroupDelayMicros()));
     Set<Integer> probedNodes = new TreeSet<>();
     for (ShareController controller : List.of(siblingShares, regionShares, handoffShares)) {
       controller.updateShares(
@@ -117,11 +129,14 @@ public final class LoadSpreader {
   }
 
   private int getDelayMicros(int node) {
-    return loads.findReport(node) instanceof NodeLoads.Received received
-            && received.report().isHealthy()
-            && received.atMicros() >= recentUpdateMicros.getFirst()
-        ? received.report().delayMicros()
-        : ShareController.UNKNOWN_DELAY;
+    if (!(loads.findReport(node) instanceof NodeLoads.Received received)
+        || !received.report().isHealthy()
+        || received.atMicros() < recentUpdateMicros.getFirst()) {
+      return ShareController.UNKNOWN_DELAY;
+    }
+    // While most of the group is overloaded, a member with a short delay has no lasting reserve.
+    return Math.max(
+        received.report().delayMicros(), nearestPeers.contains(node) ? (int) groupDelayMicros : 0);
   }
 
   /** The batch with the pong has the node's report. */

@@ -26,7 +26,9 @@ public final class BatchDispatcher {
     layout = new WorkerLayout(config);
   }
 
-  /** The thread that receives a batch calls this, so that no worker's step delays another's input. */
+  /**
+   * The thread that receives a batch calls this, so that no worker's step delays another's input.
+   */
   public void dispatchBatch(int senderNode, byte[] batch) {
     try {
       postMessages(senderNode, batch);

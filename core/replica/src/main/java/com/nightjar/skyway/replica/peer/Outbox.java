@@ -1,10 +1,9 @@
 package com.nightjar.skyway.replica.peer;
 
-import com.nightjar.skyway.replica.message.BatchDispatcher;
 import com.nightjar.skyway.model.BinaryWriter;
 import com.nightjar.skyway.replica.MessageCategory;
 import com.nightjar.skyway.replica.ReplicaConfig;
-import com.nightjar.skyway.replica.WorkerLayout;
+import com.nightjar.skyway.replica.message.BatchDispatcher;
 import com.nightjar.skyway.replica.message.MessageBatcher;
 import com.nightjar.skyway.replica.message.NodeEnvironment;
 import com.nightjar.skyway.replica.message.PartitionMessage;
@@ -113,7 +112,8 @@ public final class Outbox {
     ByteBuffer batch = prependReport(messages);
     if (node == config.nodeIndex()) {
       // A call returns here if the node to which this one has handed it off fails.
-      new BatchDispatcher(config, environment, registry.getLoads()).dispatchBatch(node, batch.array());
+      new BatchDispatcher(config, environment, registry.getLoads())
+          .dispatchBatch(node, batch.array());
     } else if (immediateNodes.get(node)
         || messages.length > MAX_RELAY_BYTES
         || config.flushIntervalMicros() < MIN_RELAY_FLUSH_INTERVAL_MICROS) {

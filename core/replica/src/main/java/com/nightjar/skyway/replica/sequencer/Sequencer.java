@@ -1,6 +1,5 @@
 package com.nightjar.skyway.replica.sequencer;
 
-import com.nightjar.skyway.replica.message.BatchDispatcher;
 import com.nightjar.skyway.link.LinkState;
 import com.nightjar.skyway.model.BinaryReader;
 import com.nightjar.skyway.model.BinaryWriter;
@@ -10,7 +9,7 @@ import com.nightjar.skyway.replica.IntervalTimer;
 import com.nightjar.skyway.replica.MessageCategory;
 import com.nightjar.skyway.replica.ReplicaConfig;
 import com.nightjar.skyway.replica.ReplicaService;
-import com.nightjar.skyway.replica.WorkerLayout;
+import com.nightjar.skyway.replica.message.BatchDispatcher;
 import com.nightjar.skyway.replica.message.MessageBatcher;
 import com.nightjar.skyway.replica.message.Proposal;
 import com.nightjar.skyway.replica.message.ProposalMessage;
@@ -94,7 +93,7 @@ public final class Sequencer {
       replicator.markSuccessor();
     }
     dispatcher = new BatchDispatcher(config, environment, registry.getLoads());
- pacer = new PacketPacer(config.topology().nodes().size(), config.flushIntervalMicros());
+    pacer = new PacketPacer(config.topology().nodes().size(), config.flushIntervalMicros());
     batcher = new MessageBatcher<>(ProposalMessage.CODEC, this::sendBatch);
     stamper = new Stamper(config.nodeIndex(), replicator, registry);
     forwarder = new Forwarder(config, replicator, stamper, batcher, counters);
@@ -294,8 +293,7 @@ public final class Sequencer {
     while (reader.hasRemaining()) {
       switch (ProposalMessage.CODEC.readMessage(reader)) {
         case ProposalMessage.Forward(Proposal proposal) -> proposePlan(proposal);
-        case ProposalMessage.Relay(byte[] batch) ->
-            dispatcher.dispatchBatch(senderNode, batch);
+        case ProposalMessage.Relay(byte[] batch) -> dispatcher.dispatchBatch(senderNode, batch);
         case ProposalMessage.PacketInterval(long micros) ->
             pacer.recordRequestedInterval(senderNode, micros);
         case ProposalMessage.ForwardedFrame frame -> frameForwarder.receiveFrame(senderNode, frame);

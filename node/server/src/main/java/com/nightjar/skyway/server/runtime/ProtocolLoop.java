@@ -64,7 +64,7 @@ final class ProtocolLoop {
       schedule.recordActivity(System.nanoTime());
     }
     hasShardMessage |= category == MessageCategory.PROPOSAL;
- thread.runGuarded(() -> sequencer.receiveMessage(sourceNode, category, payload));
+    thread.runGuarded(() -> sequencer.receiveMessage(sourceNode, category, payload));
   }
 
   private void runPoll() {
@@ -98,8 +98,8 @@ final class ProtocolLoop {
     requestDueSync();
     // An idle worker's own timer is soon enough for watermarks.
     if (!schedule.isIdle() || hasShardMessage) {
- hasShardMessage = false;
- workerWakeup.run();
+      hasShardMessage = false;
+      workerWakeup.run();
     }
     thread.getEventLoop().runNonBlockingTasks(0);
   }

@@ -20,7 +20,7 @@ final class WorkerTask implements StepScheduler.Task {
   private final WorkerInbox inbox;
   private final MpscArrayQueue<WorkerMessage> requests =
       new MpscArrayQueue<>(MAX_QUEUED_REQUEST_COUNT);
-  
+
   private final BulkInbox snapshotInbox = new BulkInbox();
   private final StepListener listener;
   private volatile boolean hasDeferredWork;
@@ -43,8 +43,6 @@ final class WorkerTask implements StepScheduler.Task {
     return requests.offer(request);
   }
 
-  
-
   /** Returns the queue of other nodes' snapshot batches for {@link Worker#receiveBatch}. */
   BulkInbox getSnapshotInbox() {
     return snapshotInbox;
@@ -55,13 +53,12 @@ final class WorkerTask implements StepScheduler.Task {
     return hasDeferredWork
         || inbox.hasDeliverableMessage()
         || !requests.isEmpty()
-        
         || !snapshotInbox.isEmpty();
   }
 
   @Override
   public boolean runStep() {
-    
+
     inbox.deliverMessages(worker::handleMessage);
     processRequests();
     boolean hasAnswered = worker.decidePlans();

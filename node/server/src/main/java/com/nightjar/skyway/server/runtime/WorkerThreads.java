@@ -1,6 +1,5 @@
 package com.nightjar.skyway.server.runtime;
 
-import com.nightjar.skyway.replica.worker.Worker;
 import com.nightjar.skyway.replica.GenerationStatus;
 import com.nightjar.skyway.replica.IntervalTimer;
 import com.nightjar.skyway.replica.MessageCategory;
@@ -14,6 +13,7 @@ import com.nightjar.skyway.replica.coordinator.WorkerSelector;
 import com.nightjar.skyway.replica.message.WorkerMessage;
 import com.nightjar.skyway.replica.status.PartitionProgress;
 import com.nightjar.skyway.replica.status.StatusRegistry;
+import com.nightjar.skyway.replica.worker.Worker;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -92,7 +92,8 @@ final class WorkerThreads implements WorkerTask.StepListener {
 
   /** Returns the thread of the connections between shards. */
   CoreThread getNetworkThread() {
-    return networkThread; }
+    return networkThread;
+  }
 
   /** Sets what runs after a batch of verdicts. */
   void setApiWakeup(Runnable wakeup) {

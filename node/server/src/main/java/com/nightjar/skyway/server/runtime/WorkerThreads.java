@@ -5,9 +5,7 @@ import com.nightjar.skyway.replica.IntervalTimer;
 import com.nightjar.skyway.replica.MessageCategory;
 import com.nightjar.skyway.replica.NodeLoad;
 import com.nightjar.skyway.replica.NodeStatus;
-import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReplicaConfig;
-import com.nightjar.skyway.replica.ResponseHandlers;
 import com.nightjar.skyway.replica.WorkerLayout;
 import com.nightjar.skyway.replica.coordinator.WorkerSelector;
 import com.nightjar.skyway.replica.message.WorkerMessage;
@@ -149,26 +147,7 @@ final class WorkerThreads implements WorkerTask.StepListener {
    * it.
    */
   boolean offerRequest(WorkerMessage.ClientRequest request) {
-    return tasks
-        .get(selector.selectWorker(request))
-        .offerRequest(
-            request instanceof WorkerMessage.RunQuery<?> read ? addWakeup(read) : request);
-  }
-
-  /** Most queries are one of several steps of a call, which must not each wait for an API poll. */
-  private <T> WorkerMessage.RunQuery<T> addWakeup(WorkerMessage.RunQuery<T> read) {
-    if (read.query() instanceof Query.Occupancy) {
-      return read;
-    }
-    return new WorkerMessage.RunQuery<>(
-        read.query(),
-        read.bound(),
-        ResponseHandlers.createHandler(
-            result -> {
-              read.handler().onResult(result);
-              apiWakeup.run();
-            },
-            read.handler()::onError));
+    return tasks.get(selector.selectWorker(request)).offerRequest(request);
   }
 
   /** Wakes threads for the queued work. */

@@ -35,8 +35,11 @@ public final class FootprintSize {
       byteCount +=
           estimateConstraint(constraint) + (schedule == null ? 0 : schedule.getByteCount());
     }
-    byteCount += BUCKET_BYTES * Math.min(countBuckets(groups, airspace), MAX_BUCKET_COUNT);
-    return Math.max(0, byteCount - BASELINE_BYTES);
+    return getExcessBytes(countBuckets(groups, airspace), byteCount);
+  }
+
+  static long getExcessBytes(long bucketCount, long constraintBytes) {
+    return Math.max(0, BUCKET_BYTES * Math.min(bucketCount, MAX_BUCKET_COUNT) + constraintBytes - BASELINE_BYTES);
   }
 
   /** Counts a bucket once only where one reservation ends in it and the next starts in it. */

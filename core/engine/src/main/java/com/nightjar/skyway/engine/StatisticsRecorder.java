@@ -18,7 +18,7 @@ final class StatisticsRecorder {
     undecidedCount++;
   }
 
-  /** Counts the excess bytes of an undecided attempt, once. That decodes its plan. */
+  /** Counts the excess bytes of an undecided attempt, once. That may decode its plan. */
   void recordExcessBytes(TrackedAttempt attempt) {
     if (!attempt.isExcessCounted && attempt.isUndecided()) {
       attempt.isExcessCounted = true;

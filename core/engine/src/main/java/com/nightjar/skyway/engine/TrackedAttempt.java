@@ -61,7 +61,7 @@ final class TrackedAttempt implements Attempt, Comparable<TrackedAttempt> {
   final int[] zones;
   private final Airspace airspace;
 
-  /** It is negative until {@link #getExcessBytes} has decoded the plan. */
+  /** It is negative until {@link #getExcessBytes} has computed it. */
   private long excessBytes = -1;
 
   /** Whether the statistics include {@link #getExcessBytes}. */
@@ -161,7 +161,8 @@ final class TrackedAttempt implements Attempt, Comparable<TrackedAttempt> {
   @Override
   public long getExcessBytes() {
     if (excessBytes < 0) {
-      excessBytes = FootprintSize.estimateExcessBytes(plan, airspace);
+      excessBytes = footprint != null && footprint.constraints().isEmpty() && !isShared
+        ? FootprintSize.getExcessBytes(footprint.areas().size(), 0) : FootprintSize.estimateExcessBytes(plan, airspace);
     }
     return excessBytes;
   }

@@ -113,7 +113,7 @@ final class AttemptIndexer {
                 mayHaveOwnNetworkZone(attempt),
                 attempt.isShared || attempt.zones.length == 0);
         attempt.footprint = footprint;
-        attempt.zoneHint = footprints.createZoneHint(attempt.plan.id());
+        attempt.zoneHint = footprints.createZoneHint(attempt.plan);
         batch.add(attempt);
         if (footprint.areas().size() <= PREFETCHED_AREA_COUNT) {
           for (int index = 0; index < footprint.areas().size(); index++) {

@@ -16,26 +16,34 @@ public final class ZoneHints {
   private ZoneHints() {}
 
   /** Returns the hint of a plan whose only effects are {@code groups}, or {@link #NONE}. */
-  public static long createHint(PlanId id, CellGroups groups) {
+  public static long createHint(EncodedPlan plan, CellGroups groups) {
     int resolution = groups.getResolution();
-    if (resolution < MIN_GROUPED_RESOLUTION || groups.getGroupCount() == 0 || !isInOneDay(groups)) {
+    // The reservations are sorted by their starts.
+    if (resolution < MIN_GROUPED_RESOLUTION
+        || groups.getGroupCount() == 0
+        || Math.floorDiv(groups.getStartSeconds(0), DAY_SECONDS)
+            != Math.floorDiv(PlanCodec.decodeLatestEndSeconds(plan.content()) - 1, DAY_SECONDS)) {
       return NONE;
     }
-    int homeZone = getZone(groups, 0);
-    int secondZone = homeZone;
-    int thirdZone = homeZone;
+    int zoneShift =
+        Cells.DIGIT_BITS * (resolution - Zones.getZoneResolution(resolution)) - CellGroups.GROUP_BITS;
+    long zoneMask = -1L << zoneShift;
+    long homePrefix = groups.getPrefix(0) & zoneMask;
+    long secondPrefix = homePrefix;
+    long thirdPrefix = homePrefix;
     for (int group = 1; group < groups.getGroupCount(); group++) {
-      int zone = getZone(groups, group);
-      if (zone != homeZone && zone != secondZone && zone != thirdZone) {
-        if (thirdZone != homeZone) {
+      long prefix = groups.getPrefix(group) & zoneMask;
+      // Only a new zone takes the branch.
+      if (Math.min(prefix ^ homePrefix, Math.min(prefix ^ secondPrefix, prefix ^ thirdPrefix)) != 0) {
+        if (thirdPrefix != homePrefix) {
           return NONE;
         }
-        thirdZone = secondZone;
-        secondZone = zone;
+        thirdPrefix = secondPrefix;
+        secondPrefix = prefix;
       }
     }
-    return homeZone == id.getHomeZone()
-        ? Long.MIN_VALUE | (long) thirdZone << Integer.SIZE | secondZone
+    return getZone(homePrefix, resolution) == plan.id().getHomeZone()
+        ? Long.MIN_VALUE | (long) getZone(thirdPrefix, resolution) << Integer.SIZE | getZone(secondPrefix, resolution)
         : NONE;
   }
 
@@ -47,18 +55,7 @@ public final class ZoneHints {
     return (int) (hint >>> Integer.SIZE) & Integer.MAX_VALUE;
   }
 
-  private static int getZone(CellGroups groups, int group) {
-    return Zones.getPathZone(
-        groups.getPrefix(group) << CellGroups.GROUP_BITS, groups.getResolution());
-  }
-
-  private static boolean isInOneDay(CellGroups groups) {
-    long startSeconds = Long.MAX_VALUE;
-    long endSeconds = Long.MIN_VALUE;
-    for (int index = 0; index < groups.getReservationCount(); index++) {
-      startSeconds = Math.min(startSeconds, groups.getStartSeconds(index));
-      endSeconds = Math.max(endSeconds, groups.getEndSeconds(index));
-    }
-    return Math.floorDiv(startSeconds, DAY_SECONDS) == Math.floorDiv(endSeconds - 1, DAY_SECONDS);
+  private static int getZone(long prefix, int resolution) {
+    return Zones.getPathZone(prefix << CellGroups.GROUP_BITS, resolution);
   }
 }

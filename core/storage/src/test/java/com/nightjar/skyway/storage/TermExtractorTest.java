@@ -88,7 +88,7 @@ class TermExtractorTest {
       PlanBatch batch =
           new PlanBatch(ShardMap.createHashed(1, TestPlans.AIRSPACE), 0, 0, StateSummary.EMPTY);
       batch.appendPlan(decided);
-      batch.addZoneHint(ZoneHints.createHint(plan.id(), groups));
+      batch.addZoneHint(ZoneHints.createHint(plan, groups));
       if (batch.getHintedFlights().hasPosition(0, decided.position())) {
         Set<Long> hintedKeys = new HashSet<>();
         batch.getHintedFlights().visitKeys(0, hintedKeys::add);

@@ -8,7 +8,6 @@ import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.model.PlanCodec;
-import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Rule;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.ZoneHints;
@@ -102,9 +101,9 @@ public final class FootprintBuilder {
         encodedPlan.content());
   }
 
-  /** Returns the {@link ZoneHints} of the plan {@code id}, whose footprint was the last. */
-  public long createZoneHint(PlanId id) {
-    return hasOnlyReservations ? ZoneHints.createHint(id, groups) : ZoneHints.NONE;
+  /** Returns the {@link ZoneHints} of {@code plan}, whose footprint was the last. */
+  public long createZoneHint(EncodedPlan plan) {
+    return hasOnlyReservations ? ZoneHints.createHint(plan, groups) : ZoneHints.NONE;
   }
 
   private boolean isOwnTile(long tile) {

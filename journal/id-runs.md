@@ -56,3 +56,11 @@ Under load, one node was killed in four merges, and another's disk filled in thr
 
 `SalvageTest.readsReleasedFormat` is as strict as at fd3020e6: it compares the same digest, less one added change. `RetentionTest.findsCancellationWhoseLostTargetIsSavedAgain` is narrower: it now records
 damaged zones first. That matches the product only because every salvage that can lose a target records them.
+
+## Zone hints
+
+The engine has just decoded a plan when it indexes it. If the plan has only reservations, on one UTC day and in at most three zones, the engine passes those zones to the store in one word. The store derives the same keys from it.
+A plan without a hint is decoded as before, so a restore needs nothing new. The store's threads went from 2.80 to 1.92 µs a plan, and the hint costs the deciding thread 0.1 µs.
+
+Reading the zones from the index records would have cost that thread nothing. But a record has only its partition's tiles, and periods instead of days, so the keys would have differed.
+Decoding the other plans, mostly amendments and flights between metros, is still a third of the store's time.

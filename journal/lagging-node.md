@@ -89,3 +89,7 @@ Two faults remained from the first fix. A pushed vote entered the stream queue o
 | **and it has its own queue, which follows the events by position** | 0, once 19; 0 |
 
 The test now counts copies as extra work.
+
+## The rate of a catch-up
+
+Not measured yet.

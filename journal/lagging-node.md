@@ -92,4 +92,4 @@ The test now counts copies as extra work.
 
 ## The rate of a catch-up
 
-Not measured yet.
+A first attempt on the rush was invalid, because other processes took the peers' cores. It showed about 70,000 plans/s.

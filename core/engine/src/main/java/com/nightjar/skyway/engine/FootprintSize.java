@@ -39,7 +39,9 @@ public final class FootprintSize {
   }
 
   static long getExcessBytes(long bucketCount, long constraintBytes) {
-    return Math.max(0, BUCKET_BYTES * Math.min(bucketCount, MAX_BUCKET_COUNT) + constraintBytes - BASELINE_BYTES);
+    return Math.max(
+        0,
+        BUCKET_BYTES * Math.min(bucketCount, MAX_BUCKET_COUNT) + constraintBytes - BASELINE_BYTES);
   }
 
   /** Counts a bucket once only where one reservation ends in it and the next starts in it. */

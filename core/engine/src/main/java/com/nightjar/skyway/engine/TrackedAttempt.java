@@ -161,8 +161,10 @@ final class TrackedAttempt implements Attempt, Comparable<TrackedAttempt> {
   @Override
   public long getExcessBytes() {
     if (excessBytes < 0) {
-      excessBytes = footprint != null && footprint.constraints().isEmpty() && !isShared
-        ? FootprintSize.getExcessBytes(footprint.areas().size(), 0) : FootprintSize.estimateExcessBytes(plan, airspace);
+      excessBytes =
+          footprint != null && footprint.constraints().isEmpty() && !isShared
+              ? FootprintSize.getExcessBytes(footprint.areas().size(), 0)
+              : FootprintSize.estimateExcessBytes(plan, airspace);
     }
     return excessBytes;
   }

@@ -26,7 +26,8 @@ public final class ZoneHints {
       return NONE;
     }
     int zoneShift =
-        Cells.DIGIT_BITS * (resolution - Zones.getZoneResolution(resolution)) - CellGroups.GROUP_BITS;
+        Cells.DIGIT_BITS * (resolution - Zones.getZoneResolution(resolution))
+            - CellGroups.GROUP_BITS;
     long zoneMask = -1L << zoneShift;
     long homePrefix = groups.getPrefix(0) & zoneMask;
     long secondPrefix = homePrefix;
@@ -34,7 +35,8 @@ public final class ZoneHints {
     for (int group = 1; group < groups.getGroupCount(); group++) {
       long prefix = groups.getPrefix(group) & zoneMask;
       // Only a new zone takes the branch.
-      if (Math.min(prefix ^ homePrefix, Math.min(prefix ^ secondPrefix, prefix ^ thirdPrefix)) != 0) {
+      if (Math.min(prefix ^ homePrefix, Math.min(prefix ^ secondPrefix, prefix ^ thirdPrefix))
+          != 0) {
         if (thirdPrefix != homePrefix) {
           return NONE;
         }
@@ -43,7 +45,9 @@ public final class ZoneHints {
       }
     }
     return getZone(homePrefix, resolution) == plan.id().getHomeZone()
-        ? Long.MIN_VALUE | (long) getZone(thirdPrefix, resolution) << Integer.SIZE | getZone(secondPrefix, resolution)
+        ? Long.MIN_VALUE
+            | (long) getZone(thirdPrefix, resolution) << Integer.SIZE
+            | getZone(secondPrefix, resolution)
         : NONE;
   }
 

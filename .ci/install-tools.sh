@@ -4,7 +4,8 @@
 # Each entry is PROGRAM:DEBIAN_PACKAGE or MODULE:DEBIAN_PACKAGE.
 required_programs=(curl:curl unzip:unzip flock:util-linux renice:bsdutils /usr/bin/python3:python3
   node:nodejs npx:npm git:git chromium:chromium chromedriver:chromium-driver promtool:prometheus
-  faketime:faketime gcc:gcc ip:iproute2 nft:nftables openssl:openssl)
+  faketime:faketime gcc:gcc ip:iproute2 nft:nftables openssl:openssl
+  prometheus-node-exporter:prometheus-node-exporter)
 required_modules=(h2:python3-h2 pytest:python3-pytest xdist:python3-pytest-xdist
   pytest_timeout:python3-pytest-timeout httpx:python3-httpx yaml:python3-yaml pip:python3-pip
   setuptools:python3-setuptools wheel:python3-wheel)
@@ -28,6 +29,8 @@ fi
 lint_directory=$HOME/.cache/skyway-lint
 [[ -x $lint_directory/bin/ruff ]] ||
   micromamba create -y -q -p "$lint_directory" -c conda-forge ruff=0.16 shellcheck=0.11 go-shfmt
+helm_directory=$HOME/.cache/skyway-helm
+[[ -x $helm_directory/bin/helm ]] || micromamba create -y -q -p "$helm_directory" -c conda-forge kubernetes-helm=4
 # mypy reads type annotations from its own environment. The generated Python client runs there too.
 python_directory=$HOME/.cache/skyway-python
 [[ -x $python_directory/bin/mypy ]] ||

@@ -1,0 +1,67 @@
+"""The backup script and the dashboard's queries, against a cluster that Prometheus scrapes."""
+
+import json
+import math
+import time
+
+from cluster_harness import Cluster, poll_until
+from cluster_harness.ports import HOST, allocate_port
+from cluster_harness.prometheus import Prometheus
+from cluster_harness.scenarios import create_indexed_flight
+
+
+def run_backup_script(cluster: Cluster, token: str) -> int:
+    script = cluster.launcher.parents[1] / "deploy/skyway-backup"
+    arguments = ["backups", "backup.prom", f"--cluster={cluster.cluster_directory}"]
+    process = cluster.start_process(script, *arguments, environment={"SKYWAY_TOKEN": token})
+    return process.wait_for_result(check=False).exit_code
+
+
+def read_backup_time(cluster: Cluster) -> int:
+    return int((cluster.directory / "backup.prom").read_text().split()[-1])
+
+
+def test_backup_script_keeps_restorable_chains_and_reports_only_successes() -> None:
+    with Cluster(region_count=1, is_secure=True) as cluster:
+        backups = cluster.directory / "backups"
+        for week in range(1, 7):
+            (backups / f"2020-W0{week}").mkdir(parents=True)
+            if week != 5:
+                (backups / f"2020-W0{week}/old.backup").touch()
+        assert run_backup_script(cluster, cluster.tokens["acme"]) != 0
+        assert read_backup_time(cluster) == 0
+        assert len(list(backups.glob("*/old.backup"))) == 5
+
+        for index in range(3):
+            if index != 1:
+                cluster.submit_plan(create_indexed_flight(f"flight-{index}", index))
+            time.sleep(1)
+            assert run_backup_script(cluster, cluster.tokens["authority"]) == 0
+
+        assert time.time() - read_backup_time(cluster) < 60
+        assert sorted(path.parent.name for path in backups.glob("*/old.backup")) == ["2020-W03", "2020-W04", "2020-W06"]
+        restore = cluster.run_command(
+            "restore", f"--backup={max(backups.iterdir())}", *cluster.list_successor_options("new")
+        )
+        assert cluster.require_answer("/v1/state?consistency=latest")["digest"] in restore.stdout
+
+
+def test_every_query_of_the_dashboard_has_a_value() -> None:
+    with Cluster(is_secure=True) as cluster:
+        assert run_backup_script(cluster, cluster.tokens["authority"]) == 0
+        exporter_address = f"{HOST}:{allocate_port()}"
+        options = ["--collector.disable-defaults", "--collector.textfile", "--collector.textfile.directory=."]
+        cluster.start_process("prometheus-node-exporter", *options, f"--web.listen-address={exporter_address}")
+        prometheus = Prometheus(cluster, exporter_address)
+        dashboard = json.loads((cluster.launcher.parents[1] / "deploy/grafana-dashboard.json").read_text())
+        queries = [target["expr"] for panel in dashboard["panels"] for target in panel["targets"]]
+        empty_queries = {query.replace("$shard", ".*").replace("$__rate_interval", "1m") for query in queries}
+
+        def remove_answered_queries() -> bool:
+            cluster.submit_plan(create_indexed_flight(f"flight-{time.time()}", 0), None)
+            for query in list(empty_queries):
+                if any(math.isfinite(float(series["value"][1])) for series in prometheus.run_query(query)):
+                    empty_queries.remove(query)
+            return not empty_queries
+
+        assert poll_until(remove_answered_queries, 30, 1), empty_queries

@@ -1,4 +1,4 @@
-"""Upgrades one node at a time, from $PREVIOUS_SKYWAY, whose latest cluster version is one lower, to $SKYWAY."""
+"""Upgrades one node at a time, from a build whose latest cluster version is one lower."""
 
 import json
 import os
@@ -11,11 +11,10 @@ from pathlib import Path
 import pytest
 
 from cluster_harness import CURRENT_LAUNCHER, Cluster, Json, create_flight, create_plan, poll_until, require, wait_until
+from cluster_harness.releases import get_previous_launcher
 
-PREVIOUS_LAUNCHER = Path(os.environ.get("PREVIOUS_SKYWAY", "")).resolve()
 LOAD_RATE = int(os.environ.get("LOAD_RATE", "200"))
 LOAD_SECONDS = int(os.environ.get("LOAD_SECONDS", "210"))
-needs_two_builds = pytest.mark.skipif("PREVIOUS_SKYWAY" not in os.environ, reason="PREVIOUS_SKYWAY is not set")
 
 
 @pytest.fixture
@@ -93,11 +92,10 @@ def interrupt_finalization(cluster: Cluster, version: int) -> None:
     command.kill()
 
 
-@needs_two_builds
 @pytest.mark.slow
 @pytest.mark.parametrize("kills_nodes", [False, True])
 def test_upgrade_rollback_and_finalization_fail_no_plan(kills_nodes: bool, airspace: Json) -> None:
-    with Cluster(launcher=PREVIOUS_LAUNCHER, airspace=airspace, is_secure=True, round_trip_ms=40) as cluster:
+    with Cluster(launcher=get_previous_launcher(), airspace=airspace, is_secure=True, round_trip_ms=40) as cluster:
         (old_version,) = read_versions(cluster, "active")
         new_version = old_version + 1
         _, old_disk_node, empty_disk_node = cluster.names
@@ -113,7 +111,7 @@ def test_upgrade_rollback_and_finalization_fail_no_plan(kills_nodes: bool, airsp
         assert refusal.exit_code == 1
         assert "upgrade it first" in refusal.output
         restart_nodes_in_turn(cluster, CURRENT_LAUNCHER, [name for name in cluster.names if name != old_disk_node])
-        restart_nodes_in_turn(cluster, PREVIOUS_LAUNCHER, cluster.names)
+        restart_nodes_in_turn(cluster, get_previous_launcher(), cluster.names)
         restart_nodes_in_turn(cluster, CURRENT_LAUNCHER, cluster.names)
         assert read_versions(cluster, "pinned") == {old_version}
         assert f"{old_version}, supports {new_version}" in cluster.run_command("cluster", "status").stdout
@@ -123,7 +121,7 @@ def test_upgrade_rollback_and_finalization_fail_no_plan(kills_nodes: bool, airsp
             cluster.kill_nodes()
             files = read_files(cluster.data_root)
             for name in cluster.names:
-                check_start_fails(cluster, PREVIOUS_LAUNCHER, name, new_version)
+                check_start_fails(cluster, get_previous_launcher(), name, new_version)
             assert read_files(cluster.data_root) == files
             start_nodes(cluster, CURRENT_LAUNCHER)
         assert cluster.run_command("cluster", "finalize", check=False).exit_code == 0
@@ -135,7 +133,7 @@ def test_upgrade_rollback_and_finalization_fail_no_plan(kills_nodes: bool, airsp
             cluster.erase_disk(name)
             if name == old_disk_node:
                 shutil.copytree(old_disk, cluster.get_data_directory(name))
-            check_start_fails(cluster, PREVIOUS_LAUNCHER, name, new_version)
+            check_start_fails(cluster, get_previous_launcher(), name, new_version)
             start_nodes(cluster, CURRENT_LAUNCHER, name)
         assert read_versions(cluster, "active") == {new_version}
 
@@ -149,9 +147,8 @@ def test_upgrade_rollback_and_finalization_fail_no_plan(kills_nodes: bool, airsp
         assert verification.exit_code == 0
 
 
-@needs_two_builds
 def test_abort_permits_a_rollback() -> None:
-    with Cluster(launcher=PREVIOUS_LAUNCHER) as cluster:
+    with Cluster(launcher=get_previous_launcher()) as cluster:
         (version,) = read_versions(cluster, "active")
         cluster.terminate_nodes()
         for name in cluster.names:
@@ -165,7 +162,7 @@ def test_abort_permits_a_rollback() -> None:
         assert read_versions(cluster, "pinned") == {version}
         change = {"base_version": 0, "cluster_version": {"number": version + 1}}
         assert cluster.submit_plan(create_plan("authority", "delayed", change=change), None)["status"] == "excluded"
-        restart_nodes_in_turn(cluster, PREVIOUS_LAUNCHER, cluster.names)
+        restart_nodes_in_turn(cluster, get_previous_launcher(), cluster.names)
         assert cluster.read_plan(plan_id)["active"]
 
 
@@ -177,12 +174,11 @@ def upgrade_stopped_cluster(cluster: Cluster) -> int:
     return version + 1
 
 
-@needs_two_builds
 @pytest.mark.parametrize("filing_seconds", [0, 0.15, 0.25])
 def test_earlier_release_on_an_empty_disk_follows_the_outcome_of_an_interrupted_finalization(
     filing_seconds: float,
 ) -> None:
-    with Cluster(launcher=PREVIOUS_LAUNCHER, shard_count=2, has_proxies=True, proxy_delay_seconds=0.1) as cluster:
+    with Cluster(launcher=get_previous_launcher(), shard_count=2, has_proxies=True, proxy_delay_seconds=0.1) as cluster:
         cells = [cells[0] for cells in cluster.group_cells_by_shard()]
         plan_id = cluster.submit_plan(create_flight("before", cluster.get_time() + 3600, cells=cells))["id"]
         version = upgrade_stopped_cluster(cluster)
@@ -192,7 +188,7 @@ def test_earlier_release_on_an_empty_disk_follows_the_outcome_of_an_interrupted_
         cluster.kill_nodes(erased_name)
         cluster.signal_nodes(signal.SIGSTOP, *other_names)
         cluster.erase_disk(erased_name)
-        cluster.launcher = PREVIOUS_LAUNCHER
+        cluster.launcher = get_previous_launcher()
         cluster.launch_nodes(erased_name)
         cluster.wait_until_live(erased_name)
         cluster.signal_nodes(signal.SIGCONT, *other_names)
@@ -214,9 +210,8 @@ def test_earlier_release_on_an_empty_disk_follows_the_outcome_of_an_interrupted_
         check_messages_and_digests(cluster)
 
 
-@needs_two_builds
 def test_finalization_waits_for_an_isolated_node_and_reaches_every_shard() -> None:
-    with Cluster(launcher=PREVIOUS_LAUNCHER, shard_count=2, has_proxies=True, proxy_delay_seconds=0.1) as cluster:
+    with Cluster(launcher=get_previous_launcher(), shard_count=2, has_proxies=True, proxy_delay_seconds=0.1) as cluster:
         version = upgrade_stopped_cluster(cluster)
         isolated_name = cluster.names[-1]
         cluster.isolate_node(isolated_name)
@@ -229,7 +224,7 @@ def test_finalization_waits_for_an_isolated_node_and_reaches_every_shard() -> No
         time.sleep(0.15)
         cluster.isolate_node(isolated_name)
         cluster.kill_nodes(isolated_name)
-        check_start_fails(cluster, PREVIOUS_LAUNCHER, isolated_name, version)
+        check_start_fails(cluster, get_previous_launcher(), isolated_name, version)
         cluster.heal_links()
         start_nodes(cluster, CURRENT_LAUNCHER, isolated_name)
         assert f" {version}" in cluster.run_command("cluster", "finalize").stdout

@@ -15,3 +15,11 @@ def get_launcher(version: str) -> Path:
     commit_by_version = dict(line.split() for line in (PROJECT_DIRECTORY / ".ci/releases").read_text().splitlines())
     output = subprocess.check_output([PROJECT_DIRECTORY / ".ci/build-commit", commit_by_version[version]], text=True)
     return Path(output.strip()) / "bin/skyway"
+
+
+@functools.cache
+def get_previous_launcher() -> Path:
+    """Returns $PREVIOUS_SKYWAY, or else builds this tree without its latest cluster version."""
+    if "PREVIOUS_SKYWAY" in os.environ:
+        return Path(os.environ["PREVIOUS_SKYWAY"]).resolve()
+    return Path(subprocess.check_output([PROJECT_DIRECTORY / ".ci/build-previous-version"], text=True).strip())

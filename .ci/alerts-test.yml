@@ -142,6 +142,19 @@ tests:
           - {labels: '{alertname="SkywayLogOutputBlocked", severity="warning"}', value: 1}
           - {labels: '{alertname="SkywayClockLag", severity="warning"}', value: 1}
 
+  - name: an old backup is reported, also after its host has vanished
+    interval: 10m
+    input_series:
+      - {series: 'skyway_backup_timestamp_seconds{job="node", instance="b"}', values: 0x3 3600x3}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="SkywayBackupOld"})
+        eval_time: 230m
+        exp_samples: []
+      - expr: count(ALERTS{alertname="SkywayBackupOld", alertstate="firing"})
+        eval_time: 260m
+        exp_samples:
+          - {labels: '{}', value: 1}
+
   - name: damaged blocks are reported
     interval: 1m
     input_series:

@@ -181,6 +181,22 @@ groups:
           summary: "{{ $labels.instance }} rejects peer connections."
           description: "Its log has the reason: another cluster's configuration, or a wrong or expired certificate."
 
+      - alert: SkywayProvisionalSuspension
+        expr: max(skyway_provisional_suspensions) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} operators are suspended only provisionally, which no backup records."
+          description: "Once every shard serves, repeat skyway operator suspend, or run resume. GET /v1/suspensions names them."
+
+      - alert: SkywayBackupOld
+        expr: time() - max(last_over_time(skyway_backup_timestamp_seconds[7d])) > 3 * 3600
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The last successful backup started over 3 hours ago."
+          description: "Read journalctl -u skyway-backup on the backup host, and check its token's expiry."
+
       - alert: SkywayBlocksRepaired
         expr: increase(skyway_repaired_blocks_total[1d]) > 0
         labels: {severity: warning}

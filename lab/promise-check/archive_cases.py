@@ -52,7 +52,7 @@ class ArchiveCases(Cases):
 
     async def check_archive(self):
         cluster, last_region = self.cluster, self.nodes[-self.cluster.shard_count :]
-        for operator, scope in (OPERATOR_SCOPES | {"authority": "authority,configuration,read"}).items():
+        for operator, scope in (OPERATOR_SCOPES | {"authority": "authority,configuration,read,recovery"}).items():
             await asyncio.to_thread(cluster.issue_token, operator, scope, hours=100)
         old_plans = [create_full_flight(CELLS[index % 6 :][:2]) for index in range(12)]
         window = create_window(OFFSET_SECONDS, 86400)

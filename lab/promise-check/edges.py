@@ -278,7 +278,8 @@ class EdgeCheck:
         await expect("health with too few disks", 503, "cluster attest", "/v1/health")
         await expect("read with too few disks", 503, "", "/v1/state")
         await expect("write with too few disks", 503, "", "/v1/plans", create_flight())
-        options = [f"--cluster={cluster.directory / 'cluster'}", f"--token-file={cluster.directory / 'authority.jwt'}"]
+        await asyncio.to_thread(cluster.issue_token, "administrator", "recovery")
+        options = [f"--cluster={cluster.directory / 'cluster'}", f"--token={cluster.tokens['administrator']}"]
         await self.expect_output("attest", "voting now", SKYWAY, "cluster", "attest", *options)
         await cluster.wait_until_healthy(survivors, print)
         await expect("state after attestation", 200, digest, "/v1/state", node=2, session=session)

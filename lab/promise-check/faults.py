@@ -109,7 +109,9 @@ class Faults:
             await asyncio.gather(*map(cluster.wait_for_first_health_answer, nodes))
             await asyncio.sleep(2)
         options = [f"--cluster={cluster.directory / 'cluster'}", "--no-session"]
-        options += [f"--token={cluster.tokens['authority']}"] if cluster.is_secure else []
+        if cluster.is_secure:
+            await asyncio.to_thread(cluster.issue_token, "administrator", "recovery")
+            options.append(f"--token={cluster.tokens['administrator']}")
         await asyncio.to_thread(run_skyway, SKYWAY, "cluster", "attest", *options)
         await self.hold_fault(missing_nodes)
         await self.rejoin_nodes(missing_nodes)

@@ -26,7 +26,6 @@ def test_expiry_alert_stays_while_the_node_serves_its_old_certificate():
         cluster.clock_offset_seconds = 0
         cluster.launch_nodes()
         cluster.wait_until_live()
-        cluster.issue_token("authority", "authority")
         cluster.run_command("cluster", "bootstrap")
         cluster.wait_until_healthy()
         prometheus = Prometheus(cluster)

@@ -107,3 +107,55 @@ def test_salvage_ignores_a_disk_that_a_forced_recovery_of_0_3_0_gave_up():
             in cluster.run_command(*arguments, f"--data={old_disk}", "--output=with").stdout
         )
         assert (cluster.directory / "with").read_bytes() == (cluster.directory / "without").read_bytes()
+
+
+def list_plans(cluster, node):
+    listing = cluster.require_answer("/v1/plans?limit=10000&consistency=latest", node=node)["plans"]
+    return [{field: plan.get(field) for field in ("id", "position", "status", "replaced_by")} for plan in listing]
+
+
+def test_adopted_stores_equal_those_of_a_full_restore():
+    """One survivor is old, and the other shard has deferred attempts. A second machine adopts its stores later."""
+    with Cluster(shard_count=2, heap_mib=640, init_options=["--partitions=2"]) as cluster:
+        cells = [cell for shard_cells in cluster.group_cells_by_shard() for cell in shard_cells[:3]]
+        with ThreadPoolExecutor() as executor:
+            executor.submit(submit_until_failure, cluster, cells, [])
+            try:
+                time.sleep(8)
+                cluster.kill_nodes(STALE_SURVIVOR)
+                time.sleep(3)
+                cluster.kill_nodes("region1-1", "region2-1")
+                time.sleep(8)
+            finally:
+                cluster.kill_nodes()
+        for name in LOST_NODES:
+            cluster.erase_disk(name)
+        salvage_cluster(cluster, "salvaged")
+        cluster.run_command("restore", "--backup=salvaged", *cluster.list_successor_options("restored"))
+        other_root = cluster.directory / "other-machine"
+        other_root.mkdir()
+        cluster.get_data_directory("region1-0").rename(other_root / "region1-0")
+        inode = (cluster.get_data_directory("region0-0") / "state/store/plans.blocks").stat().st_ino
+        command = ["restore", "--backup=salvaged", "--output=adopted"]
+
+        refusal = cluster.run_command(*command, f"--adopt={other_root}", "--output-data-root=refused", check=False)
+        cluster.run_command(*command, f"--adopt={cluster.data_root}", "--output-data-root=adopted-data")
+        cluster.run_command(*command, f"--adopt={other_root}", "--output-data-root=later")
+
+        assert "no node of shard 1" in refusal.stderr
+        assert not list(cluster.data_root.glob("*/state/store*"))
+        (cluster.directory / "later/region1-0").rename(cluster.directory / "adopted-data/region1-0")
+        listings = []
+        for label in ("restored", "adopted"):
+            cluster.use_successor(label)
+            cluster.start_nodes()
+            listings += [list_plans(cluster, name) for name in cluster.names]
+            if label == "restored":
+                cluster.kill_nodes()
+        assert (cluster.get_data_directory("region0-0") / "state/store/plans.blocks").stat().st_ino == inode
+        assert len(listings[0]) > 50
+        assert all(listing == listings[0] for listing in listings)
+        cluster.run_command("config", "release-zones")
+        cluster.submit_plan(create_flight("after", get_slot_start(7200), cells=cells))
+        time.sleep(5)
+        assert all(cluster.read_metrics(name)["skyway_differing_nodes"] == 0 for name in cluster.names)

@@ -61,17 +61,36 @@ def test_resumed_feed_repeats_each_of_201_early_withdrawals_once_with_its_key():
         assert read_withdrawals(cluster, last_id)[0] == keys
 
 
-@pytest.mark.known_bug("shard-outage-stops-healthy-shards")
-def test_operator_can_be_suspended():
+def test_operator_can_be_suspended_and_resumed():
     with Cluster(shard_count=2, is_secure=True) as cluster:
         cells = cluster.group_cells_by_shard()[0][:1]
+        flight = create_flight("a", get_slot_start(1800), cells=cells)
+
+        def change_access(action):
+            options = ["--timeout-s=10", f"--endpoint={cluster.get_endpoint()}"]
+            return cluster.run_command("operator", action, "acme", *options, check=False)
+
+        def read_statuses(*names):
+            return {cluster.send_request("/v1/plans", flight, node=name).status for name in names or cluster.processes}
+
         start_shard_outage(cluster)
-        cluster.run_command(
-            "operator", "suspend", "acme", "--timeout-s=10", f"--endpoint={cluster.get_endpoint()}", check=False
-        )
-        response = cluster.send_request("/v1/plans", create_flight("a", get_slot_start(1800), cells=cells))
-        require(response.status in (200, 403), f"the plan got {response}")
-        assert response.status == 403
+        assert "provisionally on 4 of 6" in change_access("suspend").stdout
+        assert read_statuses("region0-0", "region2-0") == {403}
+        assert change_access("resume").exit_code == 0
+        assert read_statuses("region0-0", "region2-0") == {200}
+        assert change_access("suspend").exit_code == 0
+        cluster.submit_plan(create_flight("b", get_slot_start(5400), cells=cells, operator="bolt"))
+
+        cluster.terminate_nodes("region1-0")
+        cluster.start_nodes("region1-0", "region1-1", "region2-1")
+        assert poll_until(lambda: read_statuses() == {403}, 15), read_statuses()
+        cluster.run_command("operator", "quota", "acme", "--request-rate=1000")
+        assert read_statuses() == {403}
+        assert "the configuration is now" in change_access("suspend").stdout
+        assert cluster.read_metrics()["skyway_provisional_suspensions"] == 0
+        assert read_statuses() == {403}
+        assert change_access("resume").exit_code == 0
+        assert read_statuses() == {200}
 
 
 def assert_shard_0_decides_after_failure_in_handover():

@@ -1,8 +1,10 @@
 """Expired and revoked tokens under wrong clocks and lagging nodes."""
 
 import shutil
+import socket
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
 import pytest
@@ -20,8 +22,9 @@ from cluster_harness import (
 )
 from cluster_harness.dense_airspace import CELLS, create_airspace_json
 from cluster_harness.http2_connection import Http2Connection
+from cluster_harness.ports import HOST, allocate_port
 from cluster_harness.scenarios import UNEVEN_ROUND_TRIPS_MS, create_indexed_flight
-from cluster_harness.token_issuer import TokenIssuer
+from cluster_harness.token_issuer import AUDIENCE, ISSUER, TokenIssuer
 
 
 def test_revocation_covers_an_unused_token_that_a_fast_clock_issued_offline():
@@ -159,3 +162,22 @@ def test_briefly_isolated_node_saves_no_plan_that_is_sent_after_a_suspension():
         response = cluster.send_request("/v1/plans", create_flight("after", get_slot_start(7200)), node=node)
         healing.join()
         assert response.status in (403, 503), response
+
+
+def test_silent_issuer_delays_no_connection_and_no_token_of_the_cluster():
+    with Cluster(region_count=1, is_secure=True) as cluster, socket.create_server((HOST, allocate_port())) as server:
+        url = f"https://{HOST}:{server.getsockname()[1]}/keys"
+        cluster.run_command(
+            "config", "token-issuers", cluster.write_json([{"issuer": ISSUER, "audience": AUDIENCE, "jwks_url": url}])
+        )
+        issuer = TokenIssuer(cluster)
+        headers = [{"Authorization": f"Bearer {issuer.issue_token(f'carrier-{index}', 'plans')}"} for index in range(4)]
+        with ThreadPoolExecutor() as executor:
+            responses = executor.map(lambda header: cluster.get_api().send_request("/v1/state", None, header), headers)
+            time.sleep(0.5)
+            start_time = time.monotonic()
+
+            assert cluster.send_request("/v1/state", operator="bolt").status == 200
+
+            assert time.monotonic() - start_time < 1.5
+            assert {response.status for response in responses} == {503}

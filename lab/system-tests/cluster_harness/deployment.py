@@ -26,6 +26,7 @@ SCOPES_BY_OPERATOR = {
     "city": "plans,constraints",
     "authority": "plans,constraints,authority,configuration",
 }
+RECOVERY_COMMANDS = [("cluster", name) for name in ("attest", "bootstrap", "confirm-time")]
 # A node's thread counts depend on its processor count, and the tests were written for four.
 PROCESSOR_COUNT = min(4, len(os.sched_getaffinity(0)))
 
@@ -187,7 +188,13 @@ class Deployment:
     def start_command(
         self, *arguments: object, operator: str = "authority", environment: Mapping[str, str] | None = None
     ) -> Process:
-        """Starts `skyway` with --cluster, and with the token and the session file of operator."""
+        """Starts `skyway` with --cluster, and with the token and the session file of operator.
+
+        A recovery command gets its own token, unless an earlier release runs it.
+        """
+        if self.is_secure and arguments[:2] in RECOVERY_COMMANDS and self.launcher == CURRENT_LAUNCHER:
+            operator = "administrator"
+            self.issue_token(operator, "recovery")
         variables = {"SKYWAY_SESSION_FILE": str(self.directory / f"{operator}.sessions"), **(environment or {})}
         if operator in self.tokens:
             variables["SKYWAY_TOKEN"] = self.tokens[operator]

@@ -74,7 +74,7 @@ class ChangeTokenIssuersIssuersItem(TypedDict):
     jwks: NotRequired[str]
     jwks_url: NotRequired[str]
     ca_certificates: NotRequired[str]
-    privileged_scopes: NotRequired[list[Literal["authority", "configuration", "read"]]]
+    privileged_scopes: NotRequired[list[Literal["authority", "configuration", "read", "recovery"]]]
 
 
 class ChangeTokenIssuers(TypedDict):
@@ -566,6 +566,16 @@ class Airspace(TypedDict):
     max_linked_corridors: NotRequired[int]
     capacities: NotRequired[list[AirspaceCapacitiesItem]]
     corridor_networks: NotRequired[list[AirspaceCorridorNetworksItem]]
+
+
+class ProvisionalSuspension(TypedDict):
+    operator: str
+    version: int
+    suspended: bool
+
+
+class ProvisionalSuspensions(TypedDict):
+    entries: list[ProvisionalSuspension]
 
 
 class RecoveryAnswerLayoutsItem(TypedDict):

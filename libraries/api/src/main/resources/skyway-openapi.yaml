@@ -591,6 +591,27 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/StatusAnswer"}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/suspensions:
+    get:
+      operationId: getSuspensions
+      summary: Lists this node's provisional suspensions. It needs scope configuration.
+      responses:
+        "200":
+          description: The latest entry of each operator.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ProvisionalSuspensions"}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: addSuspension
+      summary: Starts or ends a provisional suspension, which needs no shard. The node passes it on. It needs scope configuration.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ProvisionalSuspension"}}}
+      responses:
+        "200":
+          description: The entries, which are on this node's disk.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ProvisionalSuspensions"}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/recovery:
     get:
       operationId: getRecovery
@@ -602,7 +623,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: submitStatement
-      summary: Makes an operator's statement to this node. It needs scope authority, and a false statement can lose plans.
+      summary: Makes an operator's statement to this node. It needs scope recovery, and a false statement can lose plans.
       requestBody:
         required: true
         content:
@@ -1299,7 +1320,7 @@ components:
                   jwks: {description: The text of a JWK set., type: string}
                   jwks_url: {type: string}
                   ca_certificates: {description: PEM., type: string}
-                  privileged_scopes: {type: array, items: {type: string, enum: [authority, configuration, read]}}
+                  privileged_scopes: {type: array, items: {type: string, enum: [authority, configuration, read, recovery]}}
     Violations:
       type: object
       required: [ids, complete, applied_set]
@@ -1418,6 +1439,18 @@ components:
                   properties:
                     name: {type: string}
                     cells: {$ref: "#/components/schemas/Cells"}
+    ProvisionalSuspension:
+      type: object
+      required: [operator, version, suspended]
+      properties:
+        operator: {type: string}
+        version: {type: integer, format: int64, minimum: 1, description: The operator's entry with the highest version counts.}
+        suspended: {type: boolean}
+    ProvisionalSuspensions:
+      type: object
+      required: [entries]
+      properties:
+        entries: {type: array, items: {$ref: "#/components/schemas/ProvisionalSuspension"}}
     RecoveryAnswer:
       type: object
       required: [incarnation, voting, witness, has_run, suspended, service_time, clock_lag_seconds, detail]

@@ -5,6 +5,7 @@ import com.nightjar.skyway.api.TopologyJson;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Topology;
+import com.nightjar.skyway.server.cluster.CertificateAuthority;
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
 import com.nightjar.skyway.sharding.ShardBalancer;
 import com.nightjar.skyway.workload.SampleBalancer;
@@ -12,6 +13,8 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -59,11 +62,22 @@ final class InitCommand implements Callable<Integer> {
           "Turn off TLS and tokens. Anyone who can reach a node then controls the cluster, so use it on test networks only.")
   private boolean isInsecure;
 
+  @Option(
+      names = "--api-names",
+      split = ",",
+      paramLabel = "NAME",
+      description = "Further names in each node's certificate, such as a load balancer's.")
+  private List<String> apiNames = new ArrayList<>();
+
   @Override
   public Integer call() throws IOException, GeneralSecurityException {
     Topology topology = TopologyJson.readFile(topologyFile);
     Airspace airspace = AirspaceJson.readFile(airspaceFile);
     airspace.validateNewSettings();
+    CertificateAuthority.requireApiNames(apiNames);
+    if (isInsecure && !apiNames.isEmpty()) {
+      throw new UsageException("--api-names needs certificates, so it excludes --insecure");
+    }
     ShardBalancer balancer =
         sampleFile == null
             ? new ShardBalancer(airspace)
@@ -71,6 +85,11 @@ final class InitCommand implements Callable<Integer> {
     ShardMap shardMap = balancer.createShardMap(topology, partitions.getPartitionsPerShard());
     ClusterDirectory cluster =
         ClusterDirectory.create(outputDirectory, topology, airspace, shardMap, !isInsecure);
+    if (!apiNames.isEmpty()) {
+      CertificateAuthority authority = CertificateAuthority.load(cluster.getSecurityFiles());
+      authority.setApiNames(apiNames);
+      authority.issueNodeCertificates(topology);
+    }
     PrintWriter output = spec.commandLine().getOut();
     output.printf(
         "Created %s cluster %s in %s (regions: %d, shards: %d).%n",

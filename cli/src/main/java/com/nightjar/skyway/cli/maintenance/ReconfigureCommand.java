@@ -1,6 +1,7 @@
 package com.nightjar.skyway.cli.maintenance;
 
 import com.nightjar.skyway.api.TopologyJson;
+import com.nightjar.skyway.server.cluster.CertificateAuthority;
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
 import com.nightjar.skyway.server.cluster.SecurityFiles;
 import com.nightjar.skyway.server.cluster.TokenKeys;
@@ -9,10 +10,13 @@ import com.nightjar.skyway.server.maintenance.StoppedCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** Changes a cluster's configuration and keeps every verdict. */
@@ -21,6 +25,12 @@ import picocli.CommandLine.Spec;
     description = "Changes the airspace, the addresses or the keys, and keeps every verdict.")
 public final class ReconfigureCommand {
   private static final String RELOAD_NOTE = "A running node loads the files by itself.";
+
+  private enum CaStep {
+    ADD,
+    SWITCH,
+    FINISH
+  }
 
   /** The option that all subcommands share. */
   static final class ClusterOption {
@@ -58,7 +68,8 @@ public final class ReconfigureCommand {
       throws IOException, GeneralSecurityException {
     ClusterDirectory cluster = ClusterDirectory.open(source.directory);
     try (StoppedCluster history = new StoppedCluster(cluster, dataRoot)) {
-      successor.buildSuccessor(cluster, history, null, airspaceFile, spec.commandLine().getOut());
+      successor.buildSuccessor(
+          cluster, history, null, airspaceFile, null, spec.commandLine().getOut());
     }
   }
 
@@ -74,15 +85,74 @@ public final class ReconfigureCommand {
       throws IOException, GeneralSecurityException {
     ClusterEditor.moveNodes(
         ClusterDirectory.open(source.directory), TopologyJson.readFile(topologyFile));
-    printNextStep("Changed the addresses", source.directory, "Then restart each node.");
+    printNextStep(
+        "Changed the addresses",
+        source.directory,
+        "Start each moved node at its new address. The others learn of it, and its earlier process exits.");
   }
 
   @Command(
       name = "certificates",
       description = "Gives every node a new key and certificate from the same CA.")
-  void renewCertificates(@Mixin ClusterOption source) throws IOException, GeneralSecurityException {
-    ClusterEditor.renewCertificates(openSecureCluster(source.directory));
+  void renewCertificates(
+      @Mixin ClusterOption source,
+      @Option(
+              names = "--api-names",
+              split = ",",
+              arity = "0..1",
+              paramLabel = "NAME",
+              description =
+                  "Replaces the further names in each certificate, such as a load balancer's.")
+          @Nullable List<String> apiNames)
+      throws IOException, GeneralSecurityException {
+    ClusterDirectory cluster = openSecureCluster(source.directory);
+    CertificateAuthority authority = CertificateAuthority.load(cluster.getSecurityFiles());
+    if (apiNames != null) {
+      authority.setApiNames(apiNames.stream().filter(name -> !name.isEmpty()).toList());
+    }
+    boolean hasRenewedCa = authority.renewIfExpiring();
+    authority.issueNodeCertificates(cluster.getTopology());
     printNextStep("Renewed the node certificates", source.directory, RELOAD_NOTE);
+    if (hasRenewedCa) {
+      spec.commandLine()
+          .getOut()
+          .printf(
+              "Renewed the CA too. Give every client the new ca.crt before %s.%n",
+              authority.getExpiry());
+    }
+  }
+
+  @Command(name = "ca", description = "Replaces the CA in three steps, with the nodes running.")
+  void replaceCa(
+      @Mixin ClusterOption source,
+      @Parameters(
+              paramLabel = "STEP",
+              description =
+                  "add trusts a new CA, switch issues its certificates, and finish ends the trust in the earlier CA.")
+          CaStep step)
+      throws IOException, GeneralSecurityException {
+    ClusterDirectory cluster = openSecureCluster(source.directory);
+    CertificateAuthority authority = CertificateAuthority.load(cluster.getSecurityFiles());
+    switch (step) {
+      case ADD -> {
+        authority.addNextCa(cluster.getClusterId());
+        printNextStep(
+            "Added a CA",
+            source.directory,
+            "Once every node and client has ca.crt, run the step switch.");
+      }
+      case SWITCH -> {
+        authority.switchToNextCa(cluster.getTopology());
+        printNextStep(
+            "Issued certificates from the new CA",
+            source.directory,
+            "Once every node has its files, run the step finish.");
+      }
+      case FINISH -> {
+        authority.removeOtherCas(cluster.getTopology());
+        printNextStep("Removed the earlier CA", source.directory, "Give the clients ca.crt too.");
+      }
+    }
   }
 
   @Command(

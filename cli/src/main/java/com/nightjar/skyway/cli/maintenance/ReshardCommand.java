@@ -48,7 +48,8 @@ public final class ReshardCommand implements Callable<Integer> {
   public Integer call() throws IOException, GeneralSecurityException {
     ClusterDirectory cluster = ClusterDirectory.open(clusterDirectory);
     try (StoppedCluster history = new StoppedCluster(cluster, dataRoot)) {
-      successor.buildSuccessor(cluster, history, topologyFile, null, spec.commandLine().getOut());
+      successor.buildSuccessor(
+          cluster, history, topologyFile, null, null, spec.commandLine().getOut());
     }
     return 0;
   }

@@ -42,6 +42,13 @@ public final class RestoreCommand implements Callable<Integer> {
       description = "Other regions, shards or hosts than those of --cluster.")
   private @Nullable Path topologyFile;
 
+  @Option(
+      names = "--adopt",
+      paramLabel = "DIRECTORY",
+      description =
+          "After a salvage: moves the old stores out of DIRECTORY/NODE, on the same file system, and writes only the plans that they lack.")
+  private @Nullable Path adoptedDataRoot;
+
   @Override
   public Integer call() throws IOException, GeneralSecurityException {
     successor.buildSuccessor(
@@ -49,6 +56,7 @@ public final class RestoreCommand implements Callable<Integer> {
         BackupChain.openForRestore(backupPaths),
         topologyFile,
         null,
+        adoptedDataRoot,
         spec.commandLine().getOut());
     return 0;
   }

@@ -3,6 +3,7 @@ package com.nightjar.skyway.cli.maintenance;
 import com.nightjar.skyway.api.AirspaceJson;
 import com.nightjar.skyway.api.TopologyJson;
 import com.nightjar.skyway.cli.PartitionsOption;
+import com.nightjar.skyway.cli.UsageException;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.StateSummary;
 import com.nightjar.skyway.model.Topology;
@@ -47,12 +48,14 @@ final class SuccessorOptions {
 
   /**
    * Builds the successor of {@code cluster}. An absent file keeps that part of the configuration.
+   * See {@link ClusterBuilder#adoptCluster} for {@code adoptedDataRoot}.
    */
   void buildSuccessor(
       ClusterDirectory cluster,
       History history,
       @Nullable Path topologyFile,
       @Nullable Path airspaceFile,
+      @Nullable Path adoptedDataRoot,
       PrintWriter output)
       throws IOException, GeneralSecurityException {
     Topology topology =
@@ -64,9 +67,20 @@ final class SuccessorOptions {
             ? history.getAirspace()
             : cluster.getAirspace();
     Airspace airspace = airspaceFile == null ? latestAirspace : AirspaceJson.readFile(airspaceFile);
-    StateSummary summary =
-        new ClusterBuilder(cluster, topology, airspace, outputDirectory, outputDataRoot, region)
-            .buildCluster(history, partitions.getPartitionsPerShard());
+    ClusterBuilder builder =
+        new ClusterBuilder(cluster, topology, airspace, outputDirectory, outputDataRoot, region);
+    StateSummary summary;
+    if (adoptedDataRoot == null) {
+      summary = builder.buildCluster(history, partitions.getPartitionsPerShard());
+    } else if (region != null || partitions.getPartitionsPerShard() != null) {
+      throw new UsageException("--adopt excludes --region and --partitions");
+    } else {
+      ClusterBuilder.Adoption adoption = builder.adoptCluster(history, adoptedDataRoot);
+      output.printf(
+          "Moved the stores of %s. A node without them starts empty, and copies its plans.%n",
+          String.join(", ", adoption.nodeNames()));
+      summary = adoption.summary();
+    }
     output.printf(
         "Created %s and %s (regions: %d, shards: %d): %s.%n",
         outputDirectory,

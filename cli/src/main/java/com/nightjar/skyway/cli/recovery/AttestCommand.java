@@ -14,7 +14,7 @@ import picocli.CommandLine.Command;
       "Resumes a majority that waits for missing nodes, without a restart.",
       "You state that no waiting node runs on an old copy of its disk, and that the missing nodes"
           + " are stopped. No earlier machine of a moved node may run again. If that is true, no"
-          + " plan is lost. Needs scope authority."
+          + " plan is lost. Needs scope recovery."
     })
 public final class AttestCommand extends ResumeCommand {
   @Override

@@ -11,7 +11,7 @@ import picocli.CommandLine.Command;
     name = "bootstrap",
     description = {
       "Starts a new or just restored cluster of which only a majority of the regions runs.",
-      "You state that the cluster has never run. Needs scope authority."
+      "You state that the cluster has never run. Needs scope recovery."
     })
 public final class BootstrapCommand extends ResumeCommand {
   @Override

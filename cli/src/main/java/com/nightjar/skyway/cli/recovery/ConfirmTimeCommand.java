@@ -25,7 +25,7 @@ import picocli.CommandLine.Spec;
     name = "confirm-time",
     description = {
       "Lets positions catch up with the clocks after a long downtime, and tells a waiting majority which of its clocks is right.",
-      "Slots that ended before that time are then evicted for good. Needs scope authority."
+      "Slots that ended before that time are then evicted for good. Needs scope recovery."
     })
 public final class ConfirmTimeCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;

@@ -61,6 +61,8 @@ public final class ChangeOptions {
     UNCHANGED,
     WOULD_APPLY,
     REFUSED,
+    /** The nodes have stored it outside the configuration, whose version may be unknown. */
+    PROVISIONAL,
     /** Another change has taken the base version. */
     SUPERSEDED,
     /** The change may still be applied. */
@@ -149,6 +151,7 @@ public final class ChangeOptions {
         switch (report.outcome()) {
           case APPLIED -> "applied: the configuration is now version " + version;
           case UNCHANGED -> "unchanged: version " + version + " already has this setting";
+          case PROVISIONAL -> "applied provisionally";
           case WOULD_APPLY -> "dry run: the change would create version " + version;
           case REFUSED -> "refused: active plans would break the new rules";
           case SUPERSEDED -> "refused: the configuration has changed to version " + version;
@@ -174,7 +177,7 @@ public final class ChangeOptions {
     }
     output.printAnswer(report, lines);
     return switch (report.outcome()) {
-      case APPLIED, UNCHANGED, WOULD_APPLY -> CommandLine.ExitCode.OK;
+      case APPLIED, PROVISIONAL, UNCHANGED, WOULD_APPLY -> CommandLine.ExitCode.OK;
       case REFUSED, SUPERSEDED -> Output.EXIT_NOT_ADMITTED;
       case UNDECIDED -> Output.EXIT_UNDECIDED;
     };

@@ -61,7 +61,7 @@ final class FinalizeCommand implements Callable<Integer> {
                 report, "unchanged: cluster version %d is already final".formatted(clusterVersion));
         case WOULD_APPLY ->
             change.printReport(report, "dry run: the cluster version would be " + clusterVersion);
-        case REFUSED, SUPERSEDED, UNDECIDED -> change.printReport(report);
+        case PROVISIONAL, REFUSED, SUPERSEDED, UNDECIDED -> change.printReport(report);
       };
     }
   }

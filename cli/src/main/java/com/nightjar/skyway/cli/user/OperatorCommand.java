@@ -51,14 +51,22 @@ public final class OperatorCommand {
       name = "suspend",
       description = "Refuses all its requests, and ends its feeds. Its plans stay active.")
   int suspendOperator(@Mixin Target target) throws IOException {
-    return target.changeSettings(
-        settings -> settings.withAccess(true, settings.tokensRevokedBefore()));
+    try (SkywayClient client = target.change.getConnection().openClient()) {
+      return new SuspensionChange(client, target.change, target.operator)
+          .suspendOperator(
+              target.createFactory(
+                  settings -> settings.withAccess(true, settings.tokensRevokedBefore())));
+    }
   }
 
   @Command(name = "resume", description = "Ends its suspension.")
   int resumeOperator(@Mixin Target target) throws IOException {
-    return target.changeSettings(
-        settings -> settings.withAccess(false, settings.tokensRevokedBefore()));
+    try (SkywayClient client = target.change.getConnection().openClient()) {
+      return new SuspensionChange(client, target.change, target.operator)
+          .resumeOperator(
+              target.createFactory(
+                  settings -> settings.withAccess(false, settings.tokensRevokedBefore())));
+    }
   }
 
   @Command(

@@ -147,6 +147,9 @@ class EveryCommandTest {
     writeTopology(directory.resolve("moved.json"), 3, 1);
     runOnCluster(0, "reconfigure addresses --topology=$/moved.json", "Changed the addresses");
     runOnCluster(0, "reconfigure certificates", "Renewed");
+    runOnCluster(0, "reconfigure ca add", "Added a CA");
+    runOnCluster(0, "reconfigure ca switch", "Issued certificates");
+    runOnCluster(0, "reconfigure ca finish", "Removed the earlier CA");
     runOnCluster(0, "reconfigure token-keys", "Switched to a new token key");
     String token =
         runOnCluster(

@@ -50,7 +50,7 @@ final class RecoveryCommandsTest {
     runCommand(0, "init", "--topology", topology, "--airspace", airspace, "--output", output);
     cluster = ClusterDirectory.open(output);
     nodes = new LocalCluster(cluster, directory, List.of());
-    token = createToken("plans,authority");
+    token = createToken("plans,authority,recovery");
   }
 
   @AfterEach
@@ -88,9 +88,9 @@ final class RecoveryCommandsTest {
     assertThat(runClusterCommand(0, "attest", "--dry-run")).contains("are stopped: r2-0");
     assertThatThrownBy(() -> submitStatement(new RecoveryStatement.CurrentDisk("0".repeat(16))))
         .hasMessageContaining("another incarnation");
-    token = createToken("plans,read");
-    assertThat(runClusterCommand(1, "attest")).contains("expected scope authority");
-    token = createToken("plans,authority");
+    token = createToken("plans,read,authority,configuration");
+    assertThat(runClusterCommand(1, "attest")).contains("expected scope recovery");
+    token = createToken("plans,authority,recovery");
     assertThat(runClusterCommand(0, "attest")).contains("voting now: r0-0, r1-0");
     assertThat(submitFlight(0, 1)).isEqualTo(PlanStatus.EXCLUDED);
 
@@ -107,7 +107,7 @@ final class RecoveryCommandsTest {
     assertThat(submitFlight(0, 0)).isEqualTo(PlanStatus.ADMITTED);
     nodes.stopAllNodes();
     Files.move(nodes.getDataDirectory("r0-0"), directory.resolve("lost"));
-    try (Stream<Path> files = Files.walk(nodes.getDataDirectory("r1-0").resolve("state/store"))) {
+    try (Stream<Path> files = Files.walk(nodes.getDataDirectory("r1-0").resolve("state"))) {
       for (Path file : files.filter(Files::isRegularFile).toList()) {
         Files.writeString(file, "damaged");
       }

@@ -8,9 +8,9 @@ import com.nightjar.skyway.cli.ClusterTls;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.Topology;
+import com.nightjar.skyway.server.cluster.CertificateAuthority;
 import com.nightjar.skyway.server.cluster.SecurityFiles;
 import com.nightjar.skyway.server.cluster.TokenKeys;
-import com.nightjar.skyway.server.maintenance.ClusterEditor;
 import com.nightjar.skyway.server.security.ApiSecurity;
 import java.io.IOException;
 import java.io.InputStream;
@@ -83,6 +83,8 @@ final class DeploymentTest {
             .matcher(rules)
             .results()
             .map(MatchResult::group)
+            // deploy/skyway-backup writes this one.
+            .filter(name -> !name.equals("skyway_backup_timestamp_seconds"))
             .toList();
     String metrics = sendRequest(createRequest(0, "/metrics")).body();
 
@@ -105,7 +107,8 @@ final class DeploymentTest {
 
   @Test
   void adoptsRenewedCertificatesWithoutRestart() throws Exception {
-    ClusterEditor.renewCertificates(cluster.cluster);
+    CertificateAuthority.load(cluster.cluster.getSecurityFiles())
+        .issueNodeCertificates(cluster.cluster.getTopology());
     Certificate renewed;
     try (InputStream input =
         Files.newInputStream(cluster.cluster.getSecurityFiles().getNodeCertificate("seattle-0"))) {

@@ -162,7 +162,7 @@ public record Layout(
     return topology.nodes().stream().filter(node -> node.name().equals(name)).findFirst();
   }
 
-  private static Topology.Node copyAddresses(Topology.Node source, Topology.Node target) {
+  static Topology.Node copyAddresses(Topology.Node source, Topology.Node target) {
     return new Topology.Node(
         target.name(),
         target.region(),

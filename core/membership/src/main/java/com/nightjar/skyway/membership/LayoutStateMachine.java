@@ -3,6 +3,7 @@ package com.nightjar.skyway.membership;
 import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.LayoutEdit;
 import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.Topology;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,6 +71,11 @@ public final class LayoutStateMachine {
     }
     actions.add(new LayoutAction.SetApiOpen(!isLeaving(observation) || isApiRequired(observation)));
     return actions;
+  }
+
+  /** See {@link Layout#withAddresses}. */
+  public void replaceAddresses(Topology source) {
+    layouts = layouts.withAddresses(source);
   }
 
   /** Takes the layouts of a peer that this node has asked. */

@@ -81,12 +81,9 @@ public record OperatorSettings(
         zoneUnitTriples);
   }
 
-  /** Raises {@link RequestException} if the operator is suspended. */
-  public void requireNotSuspended() {
-    if (suspended) {
-      throw new RequestException(
-          ErrorCode.FORBIDDEN, "operator \"%s\" is suspended".formatted(operator));
-    }
+  public static RequestException createSuspendedError(String operator) {
+    return new RequestException(
+        ErrorCode.FORBIDDEN, "operator \"%s\" is suspended".formatted(operator));
   }
 
   @Override
@@ -107,11 +104,16 @@ public record OperatorSettings(
 
   @Override
   public void validateEdit(Airspace airspace) {
-    PlanValidator.validateText("operator.operator", operator, 1, PlanValidator.MAX_LABEL_LENGTH);
+    requireName(operator);
     requirePositive("token_generation", tokenGeneration);
     requirePositive("max_request_rate", maxRequestRate);
     requirePositive("max_memory_bytes", maxMemoryBytes);
     requirePositive("max_zone_unit_triples", maxZoneUnitTriples);
+  }
+
+  /** Raises {@link RequestException} for a name that no operator can have. */
+  public static void requireName(String operator) {
+    PlanValidator.validateText("operator.operator", operator, 1, PlanValidator.MAX_LABEL_LENGTH);
   }
 
   private static void requirePositive(String fieldName, @Nullable Long value) {

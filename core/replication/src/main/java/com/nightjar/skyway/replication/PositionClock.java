@@ -47,9 +47,10 @@ final class PositionClock {
   /**
    * Returns whether this clock may step to {@code newOffsetMicros}, which no majority of its group
    * has reached. A step that does not cover the whole gap would end no wait, so there is none.
+   * Restarts and refills can move another shard by more than one budget.
    */
   boolean canStepTo(long newOffsetMicros, long serviceOffsetMicros) {
-    return newOffsetMicros <= Math.max(maxOffsetMicros, serviceOffsetMicros + MAX_BUDGET_MICROS);
+    return newOffsetMicros <= Math.max(offsetMicros, serviceOffsetMicros) + 2 * MAX_BUDGET_MICROS;
   }
 
   /** Steps forward to {@code newOffsetMicros}, and keeps the target of the last steering. */

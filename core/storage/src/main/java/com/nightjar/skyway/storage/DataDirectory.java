@@ -13,8 +13,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Map;
 import java.util.Properties;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -30,6 +32,9 @@ public final class DataDirectory implements Closeable {
   static final int FORMAT_VERSION = 4;
 
   private static final String IDENTITY_FILE_NAME = "identity.properties";
+
+  /** Covers the other fields. Earlier formats lack it. */
+  private static final String CHECKSUM_KEY = "checksum";
 
   /** Set by format 2 in a directory that began in format 1. */
   private static final String UPGRADED_KEY = "upgraded_from_format_1";
@@ -137,8 +142,7 @@ public final class DataDirectory implements Closeable {
   }
 
   public Path getStoreDirectory(int partition) {
-    return getStateDirectory()
-        .resolve(partition == identity.getFirstPartition() ? "store" : "store-" + partition);
+    return getStateDirectory().resolve(identity.getStoreName(partition));
   }
 
   public StateIdentity getLogIdentity() {
@@ -290,10 +294,18 @@ public final class DataDirectory implements Closeable {
     properties.setProperty("cluster_id", identity.clusterId().toString());
     properties.setProperty("node_name", identity.nodeName());
     properties.setProperty("shard_map", identity.formatShardMap());
+    properties.setProperty(CHECKSUM_KEY, computeChecksum(properties));
     StringWriter text = new StringWriter();
     properties.store(text, "The owner of this Skyway data directory. Do not edit.");
     DurableFiles.replaceFile(
         root.resolve(IDENTITY_FILE_NAME), text.toString().getBytes(StandardCharsets.UTF_8));
+  }
+
+  private static String computeChecksum(Properties properties) {
+    Map<Object, Object> fields = new TreeMap<>(properties);
+    fields.remove(CHECKSUM_KEY);
+    return Integer.toHexString(
+        DurableFiles.computeChecksum(fields.toString().getBytes(StandardCharsets.UTF_8)));
   }
 
   /** Returns null if the file is damaged. */
@@ -308,7 +320,10 @@ public final class DataDirectory implements Closeable {
       }
       var _ = UUID.fromString(properties.getProperty("cluster_id", ""));
       var _ = Long.parseLong(properties.getProperty(RESTORED_POSITION_KEY, "0"));
+      String checksum = computeChecksum(properties);
       return version > 0
+              && (version < FORMAT_VERSION
+                  || properties.getProperty(CHECKSUM_KEY, checksum).equals(checksum))
               && properties.containsKey("node_name")
               && properties.containsKey("shard_map")
           ? properties

@@ -12,6 +12,10 @@ public record NodeIdentity(UUID clusterId, String nodeName, int shard, ShardMap 
     return shardMap.listShardPartitions(shard)[0];
   }
 
+  String getStoreName(int partition) {
+    return partition == getFirstPartition() ? "store" : "store-" + partition;
+  }
+
   StateIdentity createLogIdentity(Set<String> format1Fingerprints) {
     return new StateIdentity(
         clusterId, shard, getFirstPartition(), "the log of node " + nodeName, format1Fingerprints);

@@ -97,6 +97,14 @@ final class PlanIndex implements AutoCloseable {
     return checkpoint;
   }
 
+  /** Makes the store one of {@code owner}, and changes nothing else. */
+  void transferOwnership(StateIdentity owner) throws IOException {
+    BinaryWriter writer = new BinaryWriter(128);
+    readCheckpoint().writeTo(writer);
+    writer.writeString(owner.formatText());
+    ingestTable(table -> table.put(CHECKPOINT_KEY, writer.toByteArray()));
+  }
+
   StoreBase readBase() {
     byte[] value = database.findValue(BASE_KEY);
     return value == null ? StoreBase.NONE : StoreBase.readFrom(new BinaryReader(value));

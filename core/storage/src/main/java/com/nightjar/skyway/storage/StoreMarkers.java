@@ -22,6 +22,10 @@ record StoreMarkers(Path directory) {
     return exception;
   }
 
+  boolean hasCorruption() {
+    return Files.exists(directory.resolve(CORRUPTION_FILE_NAME));
+  }
+
   void requireNoCorruption() {
     Path file = directory.resolve(CORRUPTION_FILE_NAME);
     if (Files.exists(file)) {

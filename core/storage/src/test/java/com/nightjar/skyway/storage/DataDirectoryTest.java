@@ -126,6 +126,21 @@ class DataDirectoryTest {
   }
 
   @Test
+  void rewritesIdentityWithFlippedBitInNodeName() throws IOException {
+    DataDirectory.open(root, IDENTITY).close();
+    Path file = root.resolve("identity.properties");
+    String field = "node_name=" + IDENTITY.nodeName().charAt(0);
+    Files.writeString(
+        file,
+        Files.readString(file)
+            .replace(field, "node_name=" + (char) (IDENTITY.nodeName().charAt(0) ^ 1)));
+
+    DataDirectory.open(root, IDENTITY).close();
+
+    assertThat(DataDirectory.findNodeName(root)).isEqualTo(IDENTITY.nodeName());
+  }
+
+  @Test
   void closesExistingDirectoryToOtherUsers() throws IOException {
     Files.setPosixFilePermissions(root, PosixFilePermissions.fromString("rwxr-xr-x"));
     DataDirectory.open(root, IDENTITY).close();

@@ -5,6 +5,7 @@ import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.replica.status.StatusRegistry;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.SplittableRandom;
 
@@ -17,6 +18,8 @@ final class MajorityClockErrors {
 
   /** The service time follows after 10 s, but may first complete an earlier step. */
   private static final long MAX_SETTLING_MICROS = 20 * SECOND_MICROS;
+
+  private static final long MAX_FOLLOWED_MICROS = 10 * MINUTE_MICROS;
 
   /** The most that a session may lead the position clock. */
   private static final long MAX_SKEW_MICROS = 5 * SECOND_MICROS;
@@ -84,6 +87,24 @@ final class MajorityClockErrors {
         () -> cluster.getNodes().stream().allMatch(SimulatedNode::isVoting));
     waitForServiceTime(cluster.listAllNodes());
     cluster.clearMajorityClockError();
+  }
+
+  /**
+   * Corrects the clocks of {@code nodes} if they keep the shards further apart than one follows
+   * another, and returns whether it did. The README states that limit.
+   */
+  boolean correctDistantShards(List<SimulatedNode> nodes) {
+    LongSummaryStatistics clocks =
+        listVoterRegistries(nodes).stream()
+            .mapToLong(StatusRegistry::getClockMicros)
+            .summaryStatistics();
+    if (!cluster.hasMajorityClockError()
+        || clocks.getMax() - clocks.getMin() <= MAX_FOLLOWED_MICROS) {
+      return false;
+    }
+    nodes.forEach(node -> node.getMachine().correctClock());
+    waitForServiceTime(nodes);
+    return true;
   }
 
   /** Files flights that a remaining error would make invalid, and requires 400 for an ended one. */

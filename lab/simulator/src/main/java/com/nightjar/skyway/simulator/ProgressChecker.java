@@ -25,6 +25,7 @@ final class ProgressChecker {
   private final SimulatedCluster cluster;
   private final SplittableRandom random;
   private final ProbePlans probes;
+  private final MajorityClockErrors clocks;
 
   private final Map<SimulatedNode, SimulatedProcess> leavingProcessByNode;
   private final RecoveryExemptions exemptions;
@@ -38,6 +39,7 @@ final class ProgressChecker {
       Map<SimulatedNode, SimulatedProcess> leavingProcessByNode) {
     this.simulator = simulator;
     this.probes = probes;
+    clocks = new MajorityClockErrors(simulator.getCluster(), probes);
 
     this.leavingProcessByNode = leavingProcessByNode;
     cluster = simulator.getCluster();
@@ -204,7 +206,12 @@ final class ProgressChecker {
     simulator.requireOnNodes(
         selectRepairedNodes(cluster.getNodes()),
         "a verdict with the machines " + listRepairedIndexes(),
-        node -> probes.submitFlight(node, cells, 86_400),
+        node -> {
+          if (clocks.correctDistantShards(listRepairedNodes())) {
+            counters.put("runs_with_distant_shards", 1L);
+          }
+          return probes.submitFlight(node, cells, 86_400);
+        },
         answer -> answer.verdict() != null);
   }
 

@@ -19,10 +19,13 @@ import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
+import javax.net.ssl.SNIHostName;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLParameters;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 
@@ -109,6 +112,11 @@ final class HttpTransport implements AutoCloseable {
             .connectTimeout(MAX_CONNECT_TIMEOUT);
     if (sslContext != null) {
       builder.sslContext(sslContext);
+      if (endpoint.getUserInfo() != null) {
+        SSLParameters parameters = sslContext.getDefaultSSLParameters();
+        parameters.setServerNames(List.of(new SNIHostName(endpoint.getUserInfo())));
+        builder.sslParameters(parameters);
+      }
     }
     return new NodeConnection(endpoint, builder.build());
   }

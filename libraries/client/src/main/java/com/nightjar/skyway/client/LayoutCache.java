@@ -29,7 +29,7 @@ final class LayoutCache {
   LayoutCache(ClientConfig config, RequestSender sender) {
     this.config = config;
     this.sender = sender;
-    view = readView(requestDocument(config.endpoints(), "/v1/cluster"));
+    view = readView(requestDocument(EndpointAddresses.listEndpoints(config), "/v1/cluster"));
   }
 
   View getView() {

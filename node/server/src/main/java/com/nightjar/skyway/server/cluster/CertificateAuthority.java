@@ -1,10 +1,10 @@
 package com.nightjar.skyway.server.cluster;
 
+import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.server.transport.PeerTls;
+import com.nightjar.skyway.storage.DurableFiles;
 import java.io.IOException;
-import java.io.Reader;
-import java.io.StringWriter;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,12 +14,16 @@ import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
+import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Date;
+import java.util.List;
 import java.util.UUID;
-import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
@@ -28,14 +32,10 @@ import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
-import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
-import org.bouncycastle.openssl.PEMParser;
-import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
-import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
-import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
@@ -48,15 +48,19 @@ public final class CertificateAuthority {
   /** Certificates that nobody renews then fail one region at a time. */
   private static final Duration REGION_EXPIRY_STEP = Duration.ofDays(7);
 
+  /** Exceeds the validity of any node's certificate. */
+  private static final Duration MIN_CA_VALIDITY = Duration.ofDays(3 * 365);
+
+  private static final Pattern DNS_NAME =
+      Pattern.compile("(\\*\\.)?[A-Za-z0-9][A-Za-z0-9.-]{0,250}");
   private static final Duration CLOCK_TOLERANCE = Duration.ofDays(1);
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private final SecurityFiles files;
-  private final X509CertificateHolder certificate;
+  private final X509Certificate certificate;
   private final PrivateKey key;
 
-  private CertificateAuthority(
-      SecurityFiles files, X509CertificateHolder certificate, PrivateKey key) {
+  private CertificateAuthority(SecurityFiles files, X509Certificate certificate, PrivateKey key) {
     this.files = files;
     this.certificate = certificate;
     this.key = key;
@@ -66,23 +70,113 @@ public final class CertificateAuthority {
   public static CertificateAuthority create(SecurityFiles files, UUID clusterId)
       throws IOException, GeneralSecurityException {
     KeyPair keys = generateKeyPair();
-    X500Name name = new X500Name("CN=Skyway cluster " + clusterId);
-    X509v3CertificateBuilder builder =
-        createBuilder(name, name, keys.getPublic(), CA_VALIDITY)
-            .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
-            .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
-    X509CertificateHolder certificate = signCertificate(builder, keys.getPrivate());
-    writeKey(files.getCaKey(), keys.getPrivate());
-    ClusterFileWriter.writePublicFile(files.getCaCertificate(), encodePem(certificate));
+    X509Certificate certificate = signCa(new X500Name("CN=Skyway cluster " + clusterId), keys);
+    PemFiles.writeKey(files.getCaKey(), keys.getPrivate());
+    PemFiles.writeCertificates(files.getCaCertificate(), List.of(certificate));
     return new CertificateAuthority(files, certificate, keys.getPrivate());
   }
 
-  /** Loads the CA of an existing cluster, to renew its node certificates. */
+  /** Loads the CA that signs, among those that an existing cluster trusts. */
   public static CertificateAuthority load(SecurityFiles files) throws IOException {
+    return load(files, files.getCaKey());
+  }
+
+  private static CertificateAuthority load(SecurityFiles files, Path keyFile) throws IOException {
+    PrivateKey key = PemFiles.readKey(keyFile);
     return new CertificateAuthority(
         files,
-        readPem(files.getCaCertificate(), X509CertificateHolder.class),
-        new JcaPEMKeyConverter().getPrivateKey(readPem(files.getCaKey(), PrivateKeyInfo.class)));
+        PemFiles.readCertificates(files.getCaCertificate()).stream()
+            .filter(certificate -> PemFiles.isKeyOf(key, certificate))
+            .findFirst()
+            .orElseThrow(() ->
+                new IOException(files.getCaCertificate() + " has no certificate of " + keyFile)),
+        key);
+  }
+
+  public Instant getExpiry() {
+    return certificate.getNotAfter().toInstant();
+  }
+
+  /**
+   * Signs the CA's certificate again if it would expire before new node certificates, and returns
+   * whether it did. The name and the key stay, so the old and the new one verify the same nodes.
+   */
+  public boolean renewIfExpiring() throws IOException, GeneralSecurityException {
+    if (getExpiry().isAfter(Instant.now().plus(MIN_CA_VALIDITY))) {
+      return false;
+    }
+    List<X509Certificate> trusted =
+        new ArrayList<>(PemFiles.readCertificates(files.getCaCertificate()));
+    trusted.set(
+        trusted.indexOf(certificate),
+        signCa(getName(), new KeyPair(certificate.getPublicKey(), key)));
+    PemFiles.writeCertificates(files.getCaCertificate(), trusted);
+    return true;
+  }
+
+  /**
+   * The first step of a replacement: trusts a new CA, which signs nothing yet. It can be repeated.
+   */
+  public void addNextCa(UUID clusterId) throws IOException, GeneralSecurityException {
+    if (Files.exists(files.getNextCaKey())) {
+      var _ = load(files, files.getNextCaKey());
+      return;
+    }
+    KeyPair keys = generateKeyPair();
+    List<X509Certificate> trusted =
+        new ArrayList<>(PemFiles.readCertificates(files.getCaCertificate()));
+    // Some verifiers try only the first CA with the issuer's name.
+    trusted.add(
+        signCa(
+            new X500Name("CN=Skyway cluster %s,OU=%016x".formatted(clusterId, RANDOM.nextLong())),
+            keys));
+    PemFiles.writeCertificates(files.getCaCertificate(), trusted);
+    PemFiles.writeKey(files.getNextCaKey(), keys.getPrivate());
+  }
+
+  /** The second step: the added CA signs from now on. It can be repeated. */
+  public void switchToNextCa(Topology topology) throws IOException, GeneralSecurityException {
+    if (Files.exists(files.getNextCaKey())) {
+      var _ = load(files, files.getNextCaKey());
+      DurableFiles.renameFile(files.getNextCaKey(), files.getCaKey());
+    } else if (PemFiles.readCertificates(files.getCaCertificate()).size() == 1) {
+      throw RequestException.createInvalid(
+          "no new CA is trusted yet; run 'skyway reconfigure ca add' first");
+    }
+    load(files).issueNodeCertificates(topology);
+  }
+
+  /** The last step: ends the trust in all other CAs. */
+  public void removeOtherCas(Topology topology) throws IOException {
+    for (Topology.Node node : topology.nodes()) {
+      if (Files.exists(files.getNextCaKey())
+          || !PemFiles.isIssuerOf(
+              certificate,
+              PemFiles.readCertificates(files.getNodeCertificate(node.name())).getFirst())) {
+        throw RequestException.createInvalid(
+            "node %s has a certificate of the earlier CA; run 'skyway reconfigure ca switch' first",
+            node.name());
+      }
+    }
+    PemFiles.writeCertificates(files.getCaCertificate(), List.of(certificate));
+  }
+
+  /**
+   * Replaces the host names and addresses that later certificates have beside their node's host.
+   */
+  public void setApiNames(List<String> names) throws IOException {
+    requireApiNames(names);
+    ClusterFileWriter.writePrivateFile(files.getApiNames(), String.join("\n", names));
+  }
+
+  /** Raises {@link RequestException} for a name that no certificate can have. */
+  public static void requireApiNames(List<String> names) {
+    for (String name : names) {
+      if (!IPAddress.isValid(name) && !DNS_NAME.matcher(name).matches()) {
+        throw RequestException.createInvalid(
+            "the API name is \"%.256s\", expected a host name or an IP address", name);
+      }
+    }
   }
 
   /** Writes a new key and certificate for every node. */
@@ -113,10 +207,20 @@ public final class CertificateAuthority {
       throws IOException, GeneralSecurityException {
     KeyPair keys = generateKeyPair();
     X500Name subject = X500Name.getInstance(PeerTls.createSubject(nodeName).getEncoded());
-    int hostType = IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName;
+    GeneralName[] names =
+        Stream.concat(
+                Stream.of(host),
+                Files.exists(files.getApiNames())
+                    ? Files.readAllLines(files.getApiNames()).stream()
+                    : Stream.empty())
+            .distinct()
+            .map(name ->
+                new GeneralName(
+                    IPAddress.isValid(name) ? GeneralName.iPAddress : GeneralName.dNSName, name))
+            .toArray(GeneralName[]::new);
     KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
     X509v3CertificateBuilder builder =
-        createBuilder(certificate.getSubject(), subject, keys.getPublic(), validity)
+        createBuilder(getName(), subject, keys.getPublic(), validity)
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
             .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
@@ -124,19 +228,29 @@ public final class CertificateAuthority {
                 Extension.authorityKeyIdentifier,
                 false,
                 new JcaX509ExtensionUtils()
-                    .createAuthorityKeyIdentifier(certificate.getSubjectPublicKeyInfo()))
-            .addExtension(
-                Extension.subjectAlternativeName,
-                false,
-                new GeneralNames(new GeneralName(hostType, host)));
-    writeKey(files.getNodeKey(nodeName), keys.getPrivate());
-    ClusterFileWriter.writePublicFile(
-        files.getNodeCertificate(nodeName), encodePem(signCertificate(builder, key)));
+                    .createAuthorityKeyIdentifier(certificate.getPublicKey()))
+            .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
+    PemFiles.writeKey(files.getNodeKey(nodeName), keys.getPrivate());
+    PemFiles.writeCertificates(
+        files.getNodeCertificate(nodeName), List.of(signCertificate(builder, key)));
   }
 
-  /** Returns the end of the validity of the PEM certificate in {@code file}. */
+  /** Returns the end of the validity of the first PEM certificate in {@code file}. */
   public static Instant readExpiry(Path file) throws IOException {
-    return readPem(file, X509CertificateHolder.class).getNotAfter().toInstant();
+    return PemFiles.readCertificates(file).getFirst().getNotAfter().toInstant();
+  }
+
+  private X500Name getName() {
+    return X500Name.getInstance(certificate.getSubjectX500Principal().getEncoded());
+  }
+
+  private static X509Certificate signCa(X500Name name, KeyPair keys)
+      throws IOException, GeneralSecurityException {
+    return signCertificate(
+        createBuilder(name, name, keys.getPublic(), CA_VALIDITY)
+            .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+            .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign)),
+        keys.getPrivate());
   }
 
   private static KeyPair generateKeyPair() throws GeneralSecurityException {
@@ -162,35 +276,14 @@ public final class CertificateAuthority {
             new JcaX509ExtensionUtils().createSubjectKeyIdentifier(subjectKey));
   }
 
-  private static X509CertificateHolder signCertificate(
+  private static X509Certificate signCertificate(
       X509v3CertificateBuilder builder, PrivateKey issuerKey) throws GeneralSecurityException {
     try {
-      return builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(issuerKey));
+      return new JcaX509CertificateConverter()
+          .getCertificate(
+              builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(issuerKey)));
     } catch (OperatorCreationException error) {
       throw new GeneralSecurityException("cannot sign a certificate", error);
-    }
-  }
-
-  private static void writeKey(Path file, PrivateKey key) throws IOException {
-    ClusterFileWriter.writePrivateFile(file, encodePem(new JcaPKCS8Generator(key, null)));
-  }
-
-  private static String encodePem(Object value) throws IOException {
-    StringWriter text = new StringWriter();
-    try (JcaPEMWriter writer = new JcaPEMWriter(text)) {
-      writer.writeObject(value);
-    }
-    return text.toString();
-  }
-
-  private static <T> T readPem(Path file, Class<T> type) throws IOException {
-    try (Reader reader = Files.newBufferedReader(file);
-        PEMParser parser = new PEMParser(reader)) {
-      Object value = parser.readObject();
-      if (!type.isInstance(value)) {
-        throw new IOException(file + " does not hold a PEM " + type.getSimpleName());
-      }
-      return type.cast(value);
     }
   }
 }

@@ -24,8 +24,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -68,7 +70,8 @@ public final class ClusterDirectory {
             hashLayout(layouts.current()),
             ClusterOrigin.EMPTY,
             null,
-            createFirstStartDeadline());
+            createFirstStartDeadline(),
+            Map.of());
     ClusterDirectory cluster = new ClusterDirectory(path, manifest, layouts);
     try (Stream<Path> entries = Files.list(Files.createDirectories(path))) {
       if (entries.findAny().isPresent()) {
@@ -115,6 +118,18 @@ public final class ClusterDirectory {
     return new ClusterDirectory(path, manifest, layouts);
   }
 
+  /** The latest of a node's {@code count} changes of its addresses. */
+  public record RecordedMove(String nodeName, int count, String earlierHost, int earlierPeerPort) {}
+
+  /** Returns the moves by node name. */
+  public Map<String, RecordedMove> getMoves() {
+    return manifest.moves();
+  }
+
+  public int getMoveCount(String nodeName) {
+    return getMoves().get(nodeName) instanceof RecordedMove move ? move.count() : 0;
+  }
+
   /** Returns the cluster version before any finalization. */
   public int getInitialVersion() {
     return manifest.formatVersion();
@@ -122,9 +137,18 @@ public final class ClusterDirectory {
 
   /** Stores the hosts and ports of {@code source}. */
   public ClusterDirectory replaceAddresses(Topology source) throws IOException {
+    Map<String, RecordedMove> moves = new TreeMap<>(getMoves());
+    List<Topology.Node> newNodes = layouts.current().withAddresses(source).topology().nodes();
+    getTopology().nodes().stream()
+        .filter(node -> !newNodes.contains(node))
+        .forEach(node ->
+            moves.put(
+                node.name(),
+                new RecordedMove(
+                    node.name(), getMoveCount(node.name()) + 1, node.host(), node.peerPort())));
     // A derived session key depends on the addresses, so it is stored before they change.
     ClusterManifest newManifest =
-        writeManifest(getOrigin(), getLineage().sessionKey(), getFirstStartDeadline());
+        writeManifest(getOrigin(), getLineage().sessionKey(), getFirstStartDeadline(), moves);
     ClusterDirectory cluster =
         new ClusterDirectory(path, newManifest, layouts.withAddresses(source));
     cluster.writeConfiguration();
@@ -133,7 +157,7 @@ public final class ClusterDirectory {
 
   /** Records the history of a cluster that has not started yet. */
   public void writeOrigin(ClusterOrigin origin, UUID sessionKey) throws IOException {
-    var _ = writeManifest(origin, sessionKey, createFirstStartDeadline());
+    var _ = writeManifest(origin, sessionKey, createFirstStartDeadline(), getMoves());
   }
 
   private static Instant createFirstStartDeadline() {
@@ -141,7 +165,11 @@ public final class ClusterDirectory {
   }
 
   private ClusterManifest writeManifest(
-      ClusterOrigin origin, UUID sessionKey, Instant firstStartDeadline) throws IOException {
+      ClusterOrigin origin,
+      UUID sessionKey,
+      Instant firstStartDeadline,
+      Map<String, RecordedMove> moves)
+      throws IOException {
     ClusterManifest newManifest =
         new ClusterManifest(
             getInitialVersion(),
@@ -150,7 +178,8 @@ public final class ClusterDirectory {
             manifest.configurationHash(),
             origin,
             sessionKey,
-            firstStartDeadline);
+            firstStartDeadline,
+            moves);
     newManifest.writeFile(path.resolve(MANIFEST_FILE_NAME));
     return newManifest;
   }

@@ -4,11 +4,14 @@ import com.nightjar.skyway.api.JsonInput;
 import com.nightjar.skyway.api.JsonOutput;
 import com.nightjar.skyway.model.ClusterVersion;
 import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.server.cluster.ClusterDirectory.RecordedMove;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param configurationHash the hash of the settings that verdicts depend on
  * @param sessionKey the key of clients' stored sessions, or null while the layout determines it
  * @param firstStartDeadline see {@link ClusterDirectory#getFirstStartDeadline}
+ * @param moves by node name
  */
 record ClusterManifest(
     int formatVersion,
@@ -28,14 +32,19 @@ record ClusterManifest(
     long configurationHash,
     ClusterOrigin origin,
     @Nullable UUID sessionKey,
-    Instant firstStartDeadline) {
+    Instant firstStartDeadline,
+    Map<String, RecordedMove> moves) {
 
   private static final List<String> REQUIRED_FIELDS =
       List.of("format_version", "cluster_id", "secure", "configuration_hash");
   private static final List<String> FIELDS =
       Stream.concat(
-              REQUIRED_FIELDS.stream(), Stream.of("origin", "session_key", "first_start_deadline"))
+              REQUIRED_FIELDS.stream(),
+              Stream.of("origin", "session_key", "first_start_deadline", "moves"))
           .toList();
+
+  private static final List<String> MOVE_FIELDS =
+      List.of("node", "count", "earlier_host", "earlier_peer_port");
 
   static ClusterManifest readFile(Path file) throws IOException {
     return JsonInput.parseFile(file, ClusterManifest::readManifest);
@@ -55,6 +64,18 @@ record ClusterManifest(
           if (sessionKey != null) {
             generator.writeStringField("session_key", sessionKey.toString());
           }
+          if (!moves.isEmpty()) {
+            generator.writeArrayFieldStart("moves");
+            for (RecordedMove move : moves.values()) {
+              generator.writeStartObject();
+              generator.writeStringField("node", move.nodeName());
+              generator.writeNumberField("count", move.count());
+              generator.writeStringField("earlier_host", move.earlierHost());
+              generator.writeNumberField("earlier_peer_port", move.earlierPeerPort());
+              generator.writeEndObject();
+            }
+            generator.writeEndArray();
+          }
           generator.writeEndObject();
         });
     ClusterFileWriter.writePublicFile(file, new String(json, StandardCharsets.UTF_8) + "\n");
@@ -68,6 +89,7 @@ record ClusterManifest(
     ClusterOrigin origin = ClusterOrigin.EMPTY;
     UUID sessionKey = null;
     Instant firstStartDeadline = Instant.EPOCH;
+    Map<String, RecordedMove> moves = new TreeMap<>();
     JsonInput.Fields fields = input.startObject(FIELDS);
     while (fields.advanceField()) {
       switch (fields.getName()) {
@@ -75,6 +97,10 @@ record ClusterManifest(
         case "cluster_id" -> clusterId = input.readUuid();
         case "secure" -> isSecure = input.readBoolean();
         case "configuration_hash" -> configurationHash = input.readLong(0, Long.MAX_VALUE);
+        case "moves" ->
+            input
+                .readList(ClusterManifest::readMove)
+                .forEach(move -> moves.put(move.nodeName(), move));
         case "origin" -> origin = ClusterOrigin.readJson(input);
         case "session_key" -> sessionKey = input.readUuid();
         case "first_start_deadline" ->
@@ -90,7 +116,27 @@ record ClusterManifest(
         configurationHash,
         origin,
         sessionKey,
-        firstStartDeadline);
+        firstStartDeadline,
+        moves);
+  }
+
+  private static RecordedMove readMove(JsonInput input) throws IOException {
+    String nodeName = "";
+    int count = 0;
+    String host = "";
+    int port = 0;
+    JsonInput.Fields fields = input.startObject(MOVE_FIELDS);
+    while (fields.advanceField()) {
+      switch (fields.getName()) {
+        case "node" -> nodeName = input.readString();
+        case "count" -> count = input.readInt();
+        case "earlier_host" -> host = input.readString();
+        case "earlier_peer_port" -> port = input.readInt();
+        default -> throw fields.createUnhandled();
+      }
+    }
+    fields.requireFields(MOVE_FIELDS);
+    return new RecordedMove(nodeName, count, host, port);
   }
 
   private static int requireKnownVersion(int version) {

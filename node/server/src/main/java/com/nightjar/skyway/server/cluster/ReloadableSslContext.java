@@ -4,67 +4,69 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.KeyFactory;
-import java.security.PrivateKey;
-import java.security.PublicKey;
-import java.security.Signature;
-import java.security.cert.CertificateFactory;
-import java.security.spec.PKCS8EncodedKeySpec;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLSessionContext;
+import javax.security.auth.x500.X500Principal;
 
 /** A TLS context whose new connections use the present content of its PEM files. */
 public final class ReloadableSslContext extends SslContext {
-  private record LoadedContext(SslContext context, Instant caExpiry, Instant certificateExpiry) {}
+  private record LoadedContext(SslContext context, Instant caExpiry, X509Certificate certificate) {}
 
   private final ReloadableValue<LoadedContext> loaded;
 
   public ReloadableSslContext(
       Path caCertificate, Path certificate, Path key, ReloadableValue.Loader<SslContext> loader)
       throws IOException {
+    X500Principal subject =
+        PemFiles.readCertificates(certificate).getFirst().getSubjectX500Principal();
+    AtomicBoolean isReload = new AtomicBoolean();
     loaded =
         new ReloadableValue<>(
             () -> List.of(caCertificate, certificate, key),
             () -> {
-              Instant certificateExpiry = CertificateAuthority.readExpiry(certificate);
-              requireMatchingKey(certificate, key);
-              return new LoadedContext(
-                  loader.loadValue(),
-                  CertificateAuthority.readExpiry(caCertificate),
-                  certificateExpiry);
+              List<X509Certificate> chain = PemFiles.readCertificates(certificate);
+              X509Certificate own = chain.getFirst();
+              // Netty notices each of these faults only in a handshake.
+              if (!PemFiles.isKeyOf(PemFiles.readKey(key), own)) {
+                throw new IOException(key + " is not the key of " + certificate);
+              }
+              Instant caExpiry =
+                  PemFiles.readCertificates(caCertificate).stream()
+                      .filter(ca -> PemFiles.isIssuerOf(ca, chain.getLast()))
+                      .map(ca -> ca.getNotAfter().toInstant())
+                      .max(Comparator.naturalOrder())
+                      .orElse(Instant.EPOCH);
+              // A start has nothing better to keep, and its clock may be wrong.
+              if (isReload.getAndSet(true)) {
+                requireUsable(certificate, own, subject, caExpiry);
+              }
+              return new LoadedContext(loader.loadValue(), caExpiry, own);
             });
   }
 
-  /**
-   * Refuses a key that does not belong to the certificate, which Netty notices only in a handshake.
-   */
-  private static void requireMatchingKey(Path certificate, Path key) throws IOException {
-    try (InputStream input = Files.newInputStream(certificate)) {
-      PublicKey publicKey =
-          CertificateFactory.getInstance("X.509").generateCertificate(input).getPublicKey();
-      PrivateKey privateKey =
-          KeyFactory.getInstance(publicKey.getAlgorithm())
-              .generatePrivate(
-                  new PKCS8EncodedKeySpec(toPrivateKey(key.toFile(), null).getEncoded()));
-      Signature signature =
-          Signature.getInstance(
-              privateKey.getAlgorithm().equals("RSA") ? "SHA256withRSA" : "SHA256withECDSA");
-      signature.initSign(privateKey);
-      byte[] signed = signature.sign();
-      signature.initVerify(publicKey);
-      if (!signature.verify(signed)) {
-        throw new IOException(key + " is not the key of " + certificate);
-      }
-    } catch (GeneralSecurityException exception) {
+  private static void requireUsable(
+      Path file, X509Certificate certificate, X500Principal subject, Instant caExpiry)
+      throws IOException {
+    if (!certificate.getSubjectX500Principal().equals(subject)) {
       throw new IOException(
-          "cannot use %s with %s: %s".formatted(certificate, key, exception), exception);
+          "%s is for %s, expected %s"
+              .formatted(file, certificate.getSubjectX500Principal(), subject));
+    }
+    if (caExpiry.isBefore(Instant.now())) {
+      throw new IOException("the CA of %s is not trusted, or has expired".formatted(file));
+    }
+    try {
+      certificate.checkValidity();
+    } catch (CertificateException error) {
+      throw new IOException("%s is not valid now: %s".formatted(file, error.getMessage()), error);
     }
   }
 
@@ -80,7 +82,7 @@ public final class ReloadableSslContext extends SslContext {
 
   /** Returns the expiry of the own certificate in use, which the file may no longer have. */
   public Instant getCertificateExpiry() {
-    return loaded.get().certificateExpiry();
+    return loaded.get().certificate().getNotAfter().toInstant();
   }
 
   @Override

@@ -7,7 +7,7 @@ import java.nio.file.Path;
  * token key set and its own directory under {@code nodes}, but nothing under {@code private}.
  */
 public record SecurityFiles(Path clusterDirectory) {
-  /** Returns the PEM certificate that nodes and clients trust. */
+  /** Returns the PEM certificates that nodes and clients trust. */
   public Path getCaCertificate() {
     return clusterDirectory.resolve("ca.crt");
   }
@@ -15,6 +15,16 @@ public record SecurityFiles(Path clusterDirectory) {
   /** Returns the CA's PKCS#8 PEM key. */
   public Path getCaKey() {
     return clusterDirectory.resolve("private/ca.key");
+  }
+
+  /** Returns the key of a CA that is trusted in advance, and signs after the switch to it. */
+  public Path getNextCaKey() {
+    return clusterDirectory.resolve("private/next-ca.key");
+  }
+
+  /** Returns the optional list of further names in every node's certificate, one in each line. */
+  public Path getApiNames() {
+    return clusterDirectory.resolve("private/api-names.txt");
   }
 
   /** Returns the JWK set of the public keys that verify tokens. */

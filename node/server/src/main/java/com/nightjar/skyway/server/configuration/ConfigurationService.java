@@ -47,7 +47,10 @@ public final class ConfigurationService {
   private static final long POLL_INTERVAL_MILLIS = 10;
   private static final int MAX_POLL_COUNT = 300;
 
-  /** The lag of 1.5 s at which a partition stops proposing, plus an allowance for its clock. */
+  /**
+   * The lag of 1.5 s at which a partition stops proposing, plus an allowance for its clock. Slow
+   * disks extend it.
+   */
   private static final long ENFORCEMENT_MILLIS = 2000;
 
   private record IndexedRules(long version, AirspaceRules rules) {}
@@ -192,16 +195,20 @@ public final class ConfigurationService {
                 - Positions.getMicros(result.position()));
     long delayMillis =
         Math.min(
-            context.getRemainingMillis(waitMillis), ENFORCEMENT_MILLIS - Math.max(0, ageMillis));
+            context.getRemainingMillis(waitMillis),
+            ENFORCEMENT_MILLIS
+                + replica.getStatus().replication().syncAllowanceMicros() / 1000
+                - Math.max(0, ageMillis));
     return CompletableFuture.supplyAsync(
         () -> result,
         CompletableFuture.delayedExecutor(delayMillis, TimeUnit.MILLISECONDS, context.executor()));
   }
 
   public boolean isSuspended(String operator) {
-    return replica.getConfiguration().findOperatorSettings(operator)
-            instanceof OperatorSettings settings
-        && settings.suspended();
+    return (replica.getConfiguration().findOperatorSettings(operator)
+                instanceof OperatorSettings settings
+            && settings.suspended())
+        || layouts.getSuspensions().isSuspended(operator);
   }
 
   /**
@@ -211,10 +218,8 @@ public final class ConfigurationService {
   public void authorizeFiling(Caller caller, Plan plan) {
     if (plan.options().change() != null) {
       authorizeChange(caller, plan.options().change());
-    } else if (replica.getConfiguration().findOperatorSettings(plan.operator())
-            instanceof OperatorSettings settings
-        && !SuspensionCheck.namesFlight(plan)) {
-      settings.requireNotSuspended();
+    } else if (isSuspended(plan.operator()) && !SuspensionCheck.namesFlight(plan)) {
+      throw OperatorSettings.createSuspendedError(plan.operator());
     }
   }
 

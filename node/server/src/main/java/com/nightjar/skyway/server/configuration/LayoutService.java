@@ -4,6 +4,7 @@ import com.nightjar.skyway.api.LayoutProgress;
 import com.nightjar.skyway.api.LayoutStep;
 import com.nightjar.skyway.membership.ClusterLayouts;
 import com.nightjar.skyway.membership.Layout;
+import com.nightjar.skyway.membership.ProvisionalSuspensions;
 import com.nightjar.skyway.membership.VersionReport;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.ClusterVersion;
@@ -43,6 +44,11 @@ public interface LayoutService {
   ClusterVersion getClusterVersion();
 
   VersionReport getVersionReport();
+
+  ProvisionalSuspensions getSuspensions();
+
+  /** Returns all suspensions, once they are on this node's disk. It blocks. */
+  ProvisionalSuspensions addSuspension(ProvisionalSuspensions.Entry entry);
 
   /** Checks and pins every node. The result fails with {@link RequestException} if one objects. */
   CompletableFuture<?> prepareVersionEdit(long baseVersion, VersionEdit edit);

@@ -53,6 +53,7 @@ public final class GrpcServer implements AutoCloseable {
             .maxConnectionIdle(idleMillis, TimeUnit.MILLISECONDS)
             .keepAliveTime(idleMillis, TimeUnit.MILLISECONDS)
             .permitKeepAliveTime(MIN_CLIENT_KEEP_ALIVE_SECONDS, TimeUnit.SECONDS)
+            .permitKeepAliveWithoutCalls(true)
             .addService(
                 ServerInterceptors.intercept(
                     BoundedMarshaller.wrapService(

@@ -172,6 +172,8 @@ final class Endpoints {
       case GET_IDENTITY -> returnJson(AnswerJson.formatAnswer(describeCaller(context.caller())));
       case GET_GRID -> getGrid(request, context);
       case GET_STATUS -> returnJson(AnswerJson.formatAnswer(services.statuses().getStatus()));
+      case GET_SUSPENSIONS -> layouts.getSuspensions(context.caller());
+      case ADD_SUSPENSION -> layouts.addSuspension(context.caller(), request);
       case GET_RECOVERY -> returnJson(AnswerJson.formatAnswer(services.recovery().getRecovery()));
       case SUBMIT_STATEMENT -> submitStatement(request, context);
       case GET_HEALTH -> getHealth();

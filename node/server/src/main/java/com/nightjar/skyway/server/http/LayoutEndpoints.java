@@ -3,7 +3,11 @@ package com.nightjar.skyway.server.http;
 import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.ClusterAnswer;
 import com.nightjar.skyway.api.LayoutStep;
+import com.nightjar.skyway.api.SuspensionJson;
 import com.nightjar.skyway.membership.Layout;
+import com.nightjar.skyway.membership.ProvisionalSuspensions;
+import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.server.admin.UsageService;
 import com.nightjar.skyway.server.cluster.Lineage;
 import com.nightjar.skyway.server.configuration.LayoutService;
@@ -23,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 final class LayoutEndpoints {
   private static final int DEFAULT_SAMPLE_SIZE = 1000;
 
-  private record ClusterDocument(UUID layoutId, Lineage lineage, ByteBuffer json) {}
+  private record ClusterDocument(
+      UUID layoutId, Topology topology, Lineage lineage, ByteBuffer json) {}
 
   private final LayoutService layouts;
   private final UsageService usage;
@@ -46,6 +51,7 @@ final class LayoutEndpoints {
     ClusterDocument document = clusterDocument;
     if (document == null
         || !document.layoutId().equals(layout.id())
+        || !document.topology().equals(layout.topology())
         || !document.lineage().equals(currentLineage)) {
       ClusterAnswer answer =
           new ClusterAnswer(
@@ -57,7 +63,10 @@ final class LayoutEndpoints {
               currentLineage.formatLostRanges());
       document =
           new ClusterDocument(
-              layout.id(), currentLineage, ByteBuffer.wrap(AnswerJson.formatAnswer(answer)));
+              layout.id(),
+              layout.topology(),
+              currentLineage,
+              ByteBuffer.wrap(AnswerJson.formatAnswer(answer)));
       clusterDocument = document;
     }
     return CompletableFuture.completedFuture(
@@ -83,6 +92,22 @@ final class LayoutEndpoints {
             request.getLongParameter("seconds", NodeUsage.MEASURED_SECONDS),
             request.getLongParameter("limit", DEFAULT_SAMPLE_SIZE))
         .thenApplyAsync(answer -> Response.createJson(200, answer), workers);
+  }
+
+  CompletableFuture<Response> getSuspensions(Caller caller) {
+    caller.authorizeSuspensions();
+    return CompletableFuture.completedFuture(Response.createJson(200, layouts.getSuspensions()));
+  }
+
+  CompletableFuture<Response> addSuspension(Caller caller, Request request) {
+    caller.authorizeSuspensions();
+    ProvisionalSuspensions.Entry entry = request.body().parseJson(SuspensionJson::readEntry);
+    if (entry.suspended() && entry.operator().equals(caller.operator())) {
+      throw RequestException.createInvalid(
+          "operator \"%s\" cannot suspend itself", entry.operator());
+    }
+    return CompletableFuture.supplyAsync(
+        () -> Response.createJson(200, layouts.addSuspension(entry)), workers);
   }
 
   CompletableFuture<Response> runStep(Caller caller, Request request) {

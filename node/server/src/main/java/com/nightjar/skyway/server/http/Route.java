@@ -2,6 +2,7 @@ package com.nightjar.skyway.server.http;
 
 import com.nightjar.skyway.api.LayoutStep;
 import com.nightjar.skyway.api.StubPageAnswer;
+import com.nightjar.skyway.api.SuspensionJson;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -65,6 +66,8 @@ enum Route {
   GET_IDENTITY("GET", "/v1/identity"),
   GET_GRID("GET", "/v1/grid", "center", "rings"),
   GET_STATUS("GET", "/v1/status"),
+  GET_SUSPENSIONS("GET", SuspensionJson.PATH),
+  ADD_SUSPENSION("POST", SuspensionJson.PATH),
   GET_RECOVERY("GET", "/v1/recovery"),
   SUBMIT_STATEMENT("POST", "/v1/recovery"),
   GET_HEALTH("GET", "/v1/health"),

@@ -76,40 +76,104 @@ public record ClusterBuilder(
       throw RequestException.createInvalid(
           "region is \"%s\", expected one of %s", region, regionNames);
     }
+    requireSeparateOutputs();
+    AirspaceChange.checkChange(history, airspace);
+    try (StagedDirectory stagedCluster = new StagedDirectory(outputDirectory);
+        StagedDirectory stagedData = new StagedDirectory(outputDataRoot)) {
+      ClusterDirectory cluster =
+          createDirectory(
+              history,
+              stagedCluster.getPath(),
+              balancer -> balancer.createShardMap(topology, partitionsPerShard));
+      StateSummary summary = writeDataDirectories(history, cluster, stagedData.getPath());
+      stagedData.publishDirectory();
+      stagedCluster.publishDirectory();
+      return summary;
+    }
+  }
+
+  /** The history's summary, and the nodes whose stores were adopted. */
+  public record Adoption(StateSummary summary, List<String> nodeNames) {}
+
+  /**
+   * Like {@link #buildCluster}, but moves the predecessor's stores out of {@code sourceRoot}. An
+   * existing output directory must be the result of an earlier call, and only gets further nodes.
+   */
+  public Adoption adoptCluster(History history, Path sourceRoot)
+      throws IOException, GeneralSecurityException {
+    requireSeparateOutputs();
+    if (topology.getShardCount() != predecessor.getTopology().getShardCount()
+        || !history.mayLackLaterPlans()) {
+      throw RequestException.createInvalid(
+          "--adopt needs a backup, and the %d shards of --cluster",
+          predecessor.getTopology().getShardCount());
+    }
+    AirspaceChange.checkChange(history, airspace);
+    try (StagedDirectory stagedCluster =
+            ClusterDirectory.isInitialized(outputDirectory)
+                ? null
+                : new StagedDirectory(outputDirectory);
+        StagedDirectory stagedData = new StagedDirectory(outputDataRoot)) {
+      ClusterDirectory cluster =
+          stagedCluster == null
+              ? ClusterDirectory.open(outputDirectory)
+              : createDirectory(history, stagedCluster.getPath(), _ -> predecessor.getShardMap());
+      if (!cluster.getShardMap().equals(predecessor.getShardMap())
+          || cluster.getClusterId().equals(predecessor.getClusterId())) {
+        throw RequestException.createInvalid(
+            "%s is not the result of a restore with --adopt", outputDirectory);
+      }
+      StoreAdoption adoption = new StoreAdoption(history, cluster);
+      StateSummary summary;
+      try (adoption) {
+        summary =
+            adoption.adoptStores(
+                predecessor.getLayouts().current(), sourceRoot, stagedData.getPath());
+        adoption.advanceToOrigin(
+            stagedCluster == null
+                ? cluster.getOrigin()
+                : writeOrigin(history, cluster, adoption.listPartitionStores(summary)));
+      }
+      stagedData.publishDirectory();
+      if (stagedCluster != null) {
+        stagedCluster.publishDirectory();
+      }
+      adoption.deleteSources();
+      return new Adoption(summary, adoption.listNodeNames());
+    }
+  }
+
+  private void requireSeparateOutputs() {
     Path clusterPath = outputDirectory.toAbsolutePath().normalize();
     Path dataPath = outputDataRoot.toAbsolutePath().normalize();
     if (clusterPath.startsWith(dataPath) || dataPath.startsWith(clusterPath)) {
       throw RequestException.createInvalid(
           "the outputs %s and %s must not contain each other", outputDirectory, outputDataRoot);
     }
-    AirspaceChange.checkChange(history, airspace);
-    try (StagedDirectory stagedCluster = new StagedDirectory(outputDirectory);
-        StagedDirectory stagedData = new StagedDirectory(outputDataRoot)) {
-      List<TokenKeySet> replicatedKeySets = new ArrayList<>();
-      ClusterDirectory cluster =
-          ClusterDirectory.create(
-              stagedCluster.getPath(),
-              topology,
-              new Airspace(
-                  airspace
-                      .getConfig()
-                      .inheritNoiseDefaults(
-                          history.getAirspace().getConfig(), history.getThrough())),
-              sampleHistory(history, replicatedKeySets::add)
-                  .createShardMap(topology, partitionsPerShard),
-              predecessor.isSecure());
-      if (cluster.isSecure()) {
-        inheritKeys(cluster.getSecurityFiles());
-        TokenKeys.requireRelatedOrNewerKeys(cluster.getSecurityFiles(), replicatedKeySets);
-        if (!replicatedKeySets.isEmpty()) {
-          TokenKeys.adoptNewerKeys(cluster.getSecurityFiles(), replicatedKeySets.getLast());
-        }
+  }
+
+  private ClusterDirectory createDirectory(
+      History history, Path path, Function<ShardBalancer, ShardMap> selectShardMap)
+      throws IOException, GeneralSecurityException {
+    List<TokenKeySet> replicatedKeySets = new ArrayList<>();
+    ClusterDirectory cluster =
+        ClusterDirectory.create(
+            path,
+            topology,
+            new Airspace(
+                airspace
+                    .getConfig()
+                    .inheritNoiseDefaults(history.getAirspace().getConfig(), history.getThrough())),
+            selectShardMap.apply(sampleHistory(history, replicatedKeySets::add)),
+            predecessor.isSecure());
+    if (cluster.isSecure()) {
+      inheritKeys(cluster.getSecurityFiles());
+      TokenKeys.requireRelatedOrNewerKeys(cluster.getSecurityFiles(), replicatedKeySets);
+      if (!replicatedKeySets.isEmpty()) {
+        TokenKeys.adoptNewerKeys(cluster.getSecurityFiles(), replicatedKeySets.getLast());
       }
-      StateSummary summary = writeDataDirectories(history, cluster, stagedData.getPath());
-      stagedData.publishDirectory();
-      stagedCluster.publishDirectory();
-      return summary;
     }
+    return cluster;
   }
 
   private ShardBalancer sampleHistory(History history, Consumer<TokenKeySet> keySetVisitor)
@@ -147,6 +211,9 @@ public record ClusterBuilder(
           || !source.equals(predecessor.getSecurityFiles().getNextTokenSigningKey())) {
         Files.copy(source, file.apply(files));
       }
+    }
+    if (Files.exists(predecessor.getSecurityFiles().getApiNames())) {
+      Files.copy(predecessor.getSecurityFiles().getApiNames(), files.getApiNames());
     }
     IssuerFiles.copyIssuers(predecessor.getSecurityFiles(), files);
     CertificateAuthority.load(files).issueNodeCertificates(topology);
@@ -212,13 +279,18 @@ public record ClusterBuilder(
               stores.forEach(PlanStore::requestCheckpoint);
             }
           });
-      Lineage lineage =
-          Objects.requireNonNullElseGet(history.findLineage(), predecessor::getLineage);
-      ClusterOrigin origin = createOrigin(history, lineage, stores);
+      ClusterOrigin origin = writeOrigin(history, cluster, stores);
       stores.forEach(store -> store.advanceThrough(origin.position()));
-      cluster.writeOrigin(origin, lineage.sessionKey());
       return summary;
     }
+  }
+
+  private ClusterOrigin writeOrigin(
+      History history, ClusterDirectory cluster, List<PlanStore> stores) throws IOException {
+    Lineage lineage = Objects.requireNonNullElseGet(history.findLineage(), predecessor::getLineage);
+    ClusterOrigin origin = createOrigin(history, lineage, stores);
+    cluster.writeOrigin(origin, lineage.sessionKey());
+    return origin;
   }
 
   /** A restored cluster starts at the present, so it never issues a position that was lost. */

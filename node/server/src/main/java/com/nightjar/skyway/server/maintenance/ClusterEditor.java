@@ -47,13 +47,6 @@ public final class ClusterEditor {
     cluster.writeLayouts(layouts);
   }
 
-  /** Gives every node a new key and certificate from the same CA. */
-  public static void renewCertificates(ClusterDirectory cluster)
-      throws IOException, GeneralSecurityException {
-    CertificateAuthority.load(cluster.getSecurityFiles())
-        .issueNodeCertificates(cluster.getTopology());
-  }
-
   private static List<String> listNodeNames(Topology topology) {
     return topology.nodes().stream().map(Topology.Node::name).toList();
   }

@@ -1,6 +1,7 @@
 package com.nightjar.skyway.server.runtime;
 
 import com.nightjar.skyway.membership.Layout;
+import com.nightjar.skyway.membership.NodeMoves;
 import com.nightjar.skyway.membership.Stage;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Topology;
@@ -45,7 +46,7 @@ final class GenerationRuntime {
   private static final int MAX_STALE_REPORT_COUNT = 2;
 
   private final Set<Long> handoverReportTimes = ConcurrentHashMap.newKeySet();
-  private final Layout layout;
+
   private final ReplicaConfig config;
   private final FailureLatch failure;
   private final PeerTransport transport;
@@ -58,6 +59,7 @@ final class GenerationRuntime {
   private final EventLoop bulkLoop;
   private final QueuedReplicaService service;
   private final List<StallDetector> stallDetectors = new ArrayList<>();
+  private volatile Layout layout;
   private boolean isRecoveryRecorded;
 
   /** Loads the replica from {@code dataDirectory}. */
@@ -128,6 +130,19 @@ final class GenerationRuntime {
 
   StoreRepair getStoreRepair() {
     return storeRepair;
+  }
+
+  /** Takes the {@code addresses} of moved nodes, and fences their earlier processes. */
+  void applyMoves(Topology addresses, NodeMoves moves) {
+    layout = layout.withAddresses(addresses);
+    storeRepair.setLayout(layout);
+    List<Topology.Node> nodes = layout.topology().nodes();
+    for (int index = 0; index < nodes.size(); index++) {
+      Topology.Node node = nodes.get(index);
+      if (moves.getMoveCount(node.name()) > 0) {
+        transport.movePeer(index, node.host(), node.peerPort(), moves.getMoveCount(node.name()));
+      }
+    }
   }
 
   long getTransportId() {

@@ -10,6 +10,7 @@ import com.nightjar.skyway.replica.ResponseHandlers;
 import com.nightjar.skyway.replica.history.PredecessorGateway;
 import com.nightjar.skyway.replica.message.PeerMessage;
 import com.nightjar.skyway.replica.message.RemotePredecessor;
+import com.nightjar.skyway.server.transport.LayoutDocument;
 import com.nightjar.skyway.server.transport.PeerListener;
 import java.io.IOException;
 import java.util.List;
@@ -43,8 +44,9 @@ final class HistoryExchange {
         Topology.Node node = nodes.get(Math.floorMod(sourceIndex, nodes.size()));
         var _ =
             listener
-                .queryHistory(
+                .sendRequest(
                     LayoutGossip.createAddress(node),
+                    LayoutDocument.HISTORY,
                     AnswerJson.formatAnswer(new Request(layoutId, nodeName, after)))
                 .thenApplyAsync(HistoryExchange::decodeResponse, Thread::startVirtualThread)
                 .thenAccept(onResponse);
@@ -54,14 +56,16 @@ final class HistoryExchange {
 
   /** Answers the successor's nodes from the predecessor in {@code generations}. */
   void startServing(Generations generations) {
-    listener.setHistorySource((document, isSender) -> {
-      try {
-        return readPage(generations, AnswerJson.parseAnswer(document, Request.class), isSender)
-            .thenApplyAsync(HistoryExchange::encodeResponse, Thread::startVirtualThread);
-      } catch (IOException error) {
-        return CompletableFuture.failedFuture(error);
-      }
-    });
+    listener.setRequestHandler(
+        LayoutDocument.HISTORY,
+        (document, isSender) -> {
+          try {
+            return readPage(generations, AnswerJson.parseAnswer(document, Request.class), isSender)
+                .thenApplyAsync(HistoryExchange::encodeResponse, Thread::startVirtualThread);
+          } catch (IOException error) {
+            return CompletableFuture.failedFuture(error);
+          }
+        });
   }
 
   private CompletableFuture<PeerMessage.HistoryResponse> readPage(

@@ -2,6 +2,8 @@ package com.nightjar.skyway.server.runtime;
 
 import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.membership.ClusterLayouts;
+import com.nightjar.skyway.membership.NodeMoves;
+import com.nightjar.skyway.membership.ProvisionalSuspensions;
 import com.nightjar.skyway.membership.StageReports;
 import com.nightjar.skyway.membership.StageReports.AgedStage;
 import com.nightjar.skyway.model.Topology;
@@ -24,7 +26,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Exchanges layouts, and the stages of a successor's replicas, with random peers. Thread-safe. */
 final class LayoutGossip {
@@ -38,7 +42,11 @@ final class LayoutGossip {
       StartPositions startPositions,
       List<UUID> endedClusterIds,
       int storedGeneration,
-      int clusterVersion) {}
+      int clusterVersion,
+      NodeMoves moves,
+      ProvisionalSuspensions suspensions) {}
+
+  private record MoveNotice(UUID clusterId, NodeMoves.Move move) {}
 
   private final PeerListener listener;
   private final String nodeName;
@@ -47,6 +55,8 @@ final class LayoutGossip {
   private final RestoredStart restoredStart;
   private final ClusterFence fence;
   private final VersionManager versions;
+  private final MoveRegistry moves;
+  private final GossipedValue<ProvisionalSuspensions> suspensions;
   private final Supplier<ClusterLayouts> ownLayouts;
   private final StageReports reports;
   private final Set<String> polledAbsentNames = ConcurrentHashMap.newKeySet();
@@ -61,7 +71,11 @@ final class LayoutGossip {
       RestoredStart restoredStart,
       ClusterFence fence,
       VersionManager versions,
+      MoveRegistry moves,
+      GossipedValue<ProvisionalSuspensions> suspensions,
       StageReports reports) {
+    this.suspensions = suspensions;
+    this.moves = moves;
     this.reports = reports;
     this.versions = versions;
     this.fence = fence;
@@ -73,6 +87,7 @@ final class LayoutGossip {
     this.ownLayouts = ownLayouts;
     listener.setLayoutSource(kind ->
         AnswerJson.formatAnswer(kind == LayoutDocument.FULL ? ownLayouts.get() : createSummary()));
+    listener.setRequestHandler(LayoutDocument.MOVE, this::receiveMove);
   }
 
   /**
@@ -152,12 +167,20 @@ final class LayoutGossip {
         restoredStart.getPositions(),
         fence.listEndedClusters(),
         storedGeneration.getAsInt(),
-        versions.getState().active());
+        versions.getState().active(),
+        moves.getMoves(),
+        suspensions.getValue());
   }
 
   private CompletableFuture<Void> startPoll(Topology.Node node, Consumer<ClusterLayouts> receiver) {
     PeerAddress peer = createAddress(node);
-    return CompletableFuture.runAsync(() -> pollPeer(peer, receiver), Thread::startVirtualThread);
+    return CompletableFuture.allOf(
+        Stream.concat(Stream.of(peer), Stream.ofNullable(moves.findEarlierAddress(node.name())))
+            .distinct()
+            .map(address ->
+                CompletableFuture.runAsync(
+                    () -> pollPeer(address, receiver), Thread::startVirtualThread))
+            .toArray(CompletableFuture[]::new));
   }
 
   private void pollPeer(PeerAddress peer, Consumer<ClusterLayouts> receiver) {
@@ -170,6 +193,8 @@ final class LayoutGossip {
 
       if (own.clusterId().equals(summary.layouts().clusterId())) {
         versions.receivePeerVersion(summary.clusterVersion());
+        var _ = suspensions.mergeValue(summary.suspensions());
+        exchangeMoves(peer, own.clusterId(), summary.moves());
         restoredStart.addPositions(summary.startPositions());
         startedShards.addShards(summary.startedShards());
         restoredStart.recordAnswer(peer.name(), startPosition);
@@ -190,6 +215,42 @@ final class LayoutGossip {
       }
     } catch (IOException | CompletionException _) {
       // The transports log unreachable peers, and the next round asks others.
+    }
+  }
+
+  private void exchangeMoves(PeerAddress peer, UUID clusterId, NodeMoves peerMoves) {
+    moves.receiveMoves(peerMoves);
+    if (moves.getMoves().movesByNode().get(nodeName) instanceof NodeMoves.Move move
+        && move.count() > peerMoves.getMoveCount(nodeName)) {
+      listener
+          .sendRequest(
+              peer, LayoutDocument.MOVE, AnswerJson.formatAnswer(new MoveNotice(clusterId, move)))
+          .exceptionally(_ -> null)
+          .join();
+    }
+  }
+
+  /**
+   * A removed node keeps a valid certificate, so a sender can state only its own move, as a member.
+   */
+  private CompletableFuture<byte[]> receiveMove(byte[] document, Predicate<String> isSender) {
+    try {
+      MoveNotice notice = AnswerJson.parseAnswer(document, MoveNotice.class);
+      String name = notice.move().node().name();
+      ClusterLayouts layouts = ownLayouts.get();
+      if (!layouts.clusterId().equals(notice.clusterId())
+          || layouts.listNodeLayouts(name).isEmpty()
+          || !isSender.test(name)) {
+        throw new IOException("the sender is not the member " + name);
+      }
+      return CompletableFuture.supplyAsync(
+          () -> {
+            moves.receiveMoves(new NodeMoves(Map.of(name, notice.move())));
+            return document;
+          },
+          Thread::startVirtualThread);
+    } catch (IOException error) {
+      return CompletableFuture.failedFuture(error);
     }
   }
 

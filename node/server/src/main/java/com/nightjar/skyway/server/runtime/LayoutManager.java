@@ -7,7 +7,9 @@ import com.nightjar.skyway.membership.Layout;
 import com.nightjar.skyway.membership.LayoutAction;
 import com.nightjar.skyway.membership.LayoutChange;
 import com.nightjar.skyway.membership.LayoutStateMachine;
+import com.nightjar.skyway.membership.NodeMoves;
 import com.nightjar.skyway.membership.Observation;
+import com.nightjar.skyway.membership.ProvisionalSuspensions;
 import com.nightjar.skyway.membership.StageReports;
 import com.nightjar.skyway.model.ClusterVersion;
 import com.nightjar.skyway.model.LayoutEdit;
@@ -44,6 +46,10 @@ import java.util.stream.Collectors;
 final class LayoutManager {
   private static final int START_POLL_PEER_COUNT = 2;
   private static final int DISCOVERY_PEER_COUNT = 32;
+
+  /** A healthy node polls only this often, for the moves and suspensions that it has missed. */
+  private static final Duration IDLE_POLL_INTERVAL = Duration.ofSeconds(10);
+
   private static final Duration DISCOVERY_TIMEOUT = Duration.ofSeconds(3);
 
   /** Several times the interval at which the members of a group connect to each other. */
@@ -72,6 +78,8 @@ final class LayoutManager {
   private final LayoutStateMachine stateMachine;
   private final LayoutGossip gossip;
   private final VersionManager versions;
+  private final MoveRegistry moves;
+  private final GossipedValue<ProvisionalSuspensions> suspensions;
   private final Generations generations;
   private final AtomicBoolean isPollRequested = new AtomicBoolean(true);
   private final NodeLayoutCopy layoutCopy;
@@ -101,6 +109,14 @@ final class LayoutManager {
     DataDirectory.requireOwner(
         directory.root(), settings.cluster().getClusterId(), settings.nodeName());
     layouts = directory.readLayouts(settings.cluster());
+    moves = new MoveRegistry(settings, layouts, failure);
+    layouts = moves.applyMoves(layouts);
+    suspensions =
+        new GossipedValue<>(
+            directory.root().resolve("suspensions.json"),
+            ProvisionalSuspensions.class,
+            ProvisionalSuspensions.NONE,
+            ProvisionalSuspensions::mergeSuspensions);
     startedShards = new StartedShards(directory.root());
     restoredStart = new RestoredStart(settings.cluster(), directory, settings.nodeName());
     storedHistory = new StoredHistory(directory, layouts.clusterId());
@@ -116,13 +132,18 @@ final class LayoutManager {
             restoredStart,
             fence,
             versions,
+            moves,
+            suspensions,
             reports);
     listener.setUnknownTransportListener(this::handleUnknownTransport);
     listener.setOfferReceiver(this::receiveOffer);
+    // After a move, the peers thus fence the earlier process before this one takes an incarnation.
     if (!directory.isInitialized()
+        || moves.isOwnMoveNew()
         || versions.getState().active() < ClusterVersion.OLDEST.getNumber()) {
-      layouts = discoverLayouts();
+      layouts = moves.applyMoves(discoverLayouts());
     }
+    moves.requireUnmoved();
     fence.requireNoSuccessor();
     versions.requireSupportedVersion();
     List<Layout> ownLayouts = layouts.requireNodeLayouts(settings.nodeName());
@@ -193,6 +214,10 @@ final class LayoutManager {
     }
   }
 
+  GossipedValue<ProvisionalSuspensions> getSuspensions() {
+    return suspensions;
+  }
+
   VersionManager getVersions() {
     return versions;
   }
@@ -245,6 +270,7 @@ final class LayoutManager {
               if (isFirstStartBlocked) {
                 generations.listReplicas().getFirst().blockFirstStart();
               }
+              applyMoves();
               generations.startReplicas(hasFirstGroupRun());
             })
         .join();
@@ -253,6 +279,12 @@ final class LayoutManager {
             () -> runGuarded(this::checkLayouts),
             0,
             LayoutStateMachine.TICK_INTERVAL.toMillis(),
+            TimeUnit.MILLISECONDS);
+    var _ =
+        thread.scheduleWithFixedDelay(
+            () -> isPollRequested.set(true),
+            0,
+            IDLE_POLL_INTERVAL.toMillis(),
             TimeUnit.MILLISECONDS);
   }
 
@@ -393,14 +425,25 @@ final class LayoutManager {
   private ClusterLayouts discoverLayouts() {
     Queue<ClusterLayouts> answers = new ConcurrentLinkedQueue<>();
     gossip
-        .pollPeers(DISCOVERY_PEER_COUNT, answers::add)
+        .pollPeers(moves.isOwnMoveNew() ? Integer.MAX_VALUE : DISCOVERY_PEER_COUNT, answers::add)
         .thenApply(_ -> true)
         .completeOnTimeout(false, DISCOVERY_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
         .join();
     return answers.stream().reduce(layouts, ClusterLayouts::mergeLayouts);
   }
 
+  private void applyMoves() {
+    layouts = moves.applyMoves(layouts);
+    stateMachine.replaceAddresses(layouts.current().topology());
+    generations
+        .listReplicas()
+        .forEach(replica -> replica.applyMoves(layouts.current().topology(), moves.getMoves()));
+  }
+
   private void checkLayouts() throws IOException, InterruptedException {
+    if (!moves.getMoves().equals(NodeMoves.NONE)) {
+      applyMoves();
+    }
     versions.applyConfiguration(generations.getService().getConfiguration());
     runActions(stateMachine.handleTick(createObservation(), isPollRequested.getAndSet(false)));
     for (GenerationRuntime replica : generations.listReplicas()) {

@@ -5,6 +5,7 @@ import com.nightjar.skyway.api.LayoutStep;
 import com.nightjar.skyway.api.RecoveryStatement;
 import com.nightjar.skyway.membership.ClusterLayouts;
 import com.nightjar.skyway.membership.Layout;
+import com.nightjar.skyway.membership.ProvisionalSuspensions;
 import com.nightjar.skyway.membership.VersionReport;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.ClusterVersion;
@@ -41,6 +42,16 @@ final class LayoutSteps implements LayoutService {
 
   Lineage getLineage() {
     return manager.getLineage();
+  }
+
+  @Override
+  public ProvisionalSuspensions getSuspensions() {
+    return manager.getSuspensions().getValue();
+  }
+
+  @Override
+  public ProvisionalSuspensions addSuspension(ProvisionalSuspensions.Entry entry) {
+    return manager.getSuspensions().mergeValue(new ProvisionalSuspensions(List.of(entry)));
   }
 
   @Override

@@ -137,6 +137,7 @@ final class NodeConfigs {
         ClusterDirectory.hashLayout(layout),
         replica.nodeIndex(),
         replica.startNonce(),
+        cluster.getMoveCount(node.name()),
         layout.topology().nodes().stream().map(peer -> createPeerAddress(node, peer)).toList(),
         peerTls,
         settings.logger());

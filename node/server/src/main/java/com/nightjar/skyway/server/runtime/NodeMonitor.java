@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.runtime;
 
+import com.nightjar.skyway.membership.ProvisionalSuspensions;
 import com.nightjar.skyway.model.ClusterVersion;
 import com.nightjar.skyway.replica.MemoryLevel;
 import com.nightjar.skyway.server.cluster.ReloadableSslContext;
@@ -80,6 +81,15 @@ final class NodeMonitor implements AutoCloseable {
     metrics.addGauge("cluster.version.latest", _ -> ClusterVersion.LATEST.getNumber());
     metrics.addGauge(
         "differing.nodes", _ -> generations.getCurrent().getRegistry().listDifferingNodes().size());
+  }
+
+  void watchSuspensions(GossipedValue<ProvisionalSuspensions> suspensions) {
+    metrics.addGauge(
+        "provisional.suspensions",
+        _ ->
+            suspensions.getValue().entries().stream()
+                .filter(ProvisionalSuspensions.Entry::suspended)
+                .count());
   }
 
   /** Tells the replicas which plans the disk has space for. */

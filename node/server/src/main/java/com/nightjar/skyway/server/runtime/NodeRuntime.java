@@ -59,6 +59,7 @@ public final class NodeRuntime {
     generations = layoutManager.getGenerations();
     monitor = new NodeMonitor(settings, generations, listener);
     monitor.watchDisk();
+    monitor.watchSuspensions(layoutManager.getSuspensions());
     monitor.watchVersions(layoutManager.getVersions());
     if (configs.getPeerTls() instanceof PeerTls tls) {
       monitor.watchSecurityFiles(configs::reloadSecurityFiles, tls.getServerContext());

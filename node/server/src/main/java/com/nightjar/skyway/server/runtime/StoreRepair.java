@@ -7,6 +7,7 @@ import com.nightjar.skyway.model.BinaryWriter;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.replica.ReplicaConfig;
+import com.nightjar.skyway.server.transport.LayoutDocument;
 import com.nightjar.skyway.server.transport.PeerListener;
 import com.nightjar.skyway.storage.BlockScrubber;
 import com.nightjar.skyway.storage.CorruptDataException;
@@ -45,13 +46,13 @@ final class StoreRepair {
   private record Request(
       UUID layoutId, String nodeName, int partition, PeerStores.PlanRange range) {}
 
-  private final Layout layout;
   private final String nodeName;
-  private final List<Topology.Node> peers;
+  private final List<String> peers;
   private final PeerListener listener;
   private final CountDownLatch stopSignal = new CountDownLatch(1);
   private final Thread scrubThread =
       Thread.ofPlatform().name("scrub").daemon().unstarted(this::scrubStores);
+  private volatile Layout layout;
   private volatile Map<Integer, DiskPlanStore> storesByPartition = Map.of();
 
   StoreRepair(Layout layout, ReplicaConfig config, PeerListener listener) {
@@ -62,27 +63,37 @@ final class StoreRepair {
     peers =
         IntStream.range(1, config.getRegionCount())
             .mapToObj(distance ->
-                nodes.get(
-                    config.getPeerNode((config.getRegion() + distance) % config.getRegionCount())))
+                nodes
+                    .get(
+                        config.getPeerNode(
+                            (config.getRegion() + distance) % config.getRegionCount()))
+                    .name())
             .toList();
   }
 
   /** Lets the replicas in {@code generations} answer their peers. */
   static void startServing(PeerListener listener, Generations generations) {
-    listener.setPlanSource((document, isSender) -> {
-      try {
-        Request request = AnswerJson.parseAnswer(document, Request.class);
-        StoreRepair repair =
-            generations.findReplica(request.layoutId()).orElseThrow().getStoreRepair();
-        if (!repair.layout.hasNode(request.nodeName()) || !isSender.test(request.nodeName())) {
-          throw new IOException("the sender is not node " + request.nodeName());
-        }
-        return CompletableFuture.supplyAsync(
-            () -> repair.encodePlans(request), Thread::startVirtualThread);
-      } catch (IOException | RuntimeException error) {
-        return CompletableFuture.failedFuture(error);
-      }
-    });
+    listener.setRequestHandler(
+        LayoutDocument.PLANS,
+        (document, isSender) -> {
+          try {
+            Request request = AnswerJson.parseAnswer(document, Request.class);
+            StoreRepair repair =
+                generations.findReplica(request.layoutId()).orElseThrow().getStoreRepair();
+            if (!repair.layout.hasNode(request.nodeName()) || !isSender.test(request.nodeName())) {
+              throw new IOException("the sender is not node " + request.nodeName());
+            }
+            return CompletableFuture.supplyAsync(
+                () -> repair.encodePlans(request), Thread::startVirtualThread);
+          } catch (IOException | RuntimeException error) {
+            return CompletableFuture.failedFuture(error);
+          }
+        });
+  }
+
+  /** Takes the layout with the addresses of moved nodes. */
+  void setLayout(Layout movedLayout) {
+    layout = movedLayout;
   }
 
   PeerStores createPeerStores(int partition) {
@@ -129,7 +140,7 @@ final class StoreRepair {
   private boolean fetchPlans(Request request, Predicate<List<DecidedPlan>> accept) {
     long startNanos = System.nanoTime();
     do {
-      for (Topology.Node peer : peers) {
+      for (String peer : peers) {
         if (queryPeer(peer, request) instanceof byte[] answer
             && accept.test(new BinaryReader(answer).readList(DecidedPlan::readFrom))) {
           return true;
@@ -139,11 +150,14 @@ final class StoreRepair {
     return false;
   }
 
-  private byte @Nullable [] queryPeer(Topology.Node peer, Request request) {
+  private byte @Nullable [] queryPeer(String peer, Request request) {
     return isStopped()
         ? null
         : listener
-            .queryPlans(LayoutGossip.createAddress(peer), AnswerJson.formatAnswer(request))
+            .sendRequest(
+                LayoutGossip.createAddress(layout.findNode(peer).orElseThrow()),
+                LayoutDocument.PLANS,
+                AnswerJson.formatAnswer(request))
             .orTimeout(PEER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
             .exceptionally(_ -> null)
             .join();

@@ -10,6 +10,7 @@ import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.model.VersionEdit;
 import com.nightjar.skyway.server.cluster.NodeDirectory;
+import com.nightjar.skyway.server.transport.LayoutDocument;
 import com.nightjar.skyway.server.transport.PeerListener;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -49,9 +50,8 @@ final class VersionManager {
     this.failure = failure;
     directory = new NodeDirectory(settings.dataDirectory());
     state = directory.readVersionState(settings.cluster());
-    listener.setVersionSource(
-        () -> state.createRange(ClusterVersion.OLDEST.getNumber()),
-        (request, _) -> answerRequest(request));
+    listener.setVersionSource(() -> state.createRange(ClusterVersion.OLDEST.getNumber()));
+    listener.setRequestHandler(LayoutDocument.VERSION, (request, _) -> answerRequest(request));
   }
 
   /** Sets the source of the reports. Until then, the node answers no request. */
@@ -115,7 +115,8 @@ final class VersionManager {
   private CompletableFuture<?> queryNode(Topology.Node node, byte[] request, VersionEdit edit) {
     return (node.name().equals(settings.nodeName())
             ? answerRequest(request)
-            : listener.queryVersion(LayoutGossip.createAddress(node), request))
+            : listener.sendRequest(
+                LayoutGossip.createAddress(node), LayoutDocument.VERSION, request))
         .thenApply(json -> parseJson(json, VersionReport.class))
         .orTimeout(PEER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
         .exceptionally(_ -> {

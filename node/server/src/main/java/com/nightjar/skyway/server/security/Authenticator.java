@@ -2,6 +2,7 @@ package com.nightjar.skyway.server.security;
 
 import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.OperatorSettings;
 import com.nightjar.skyway.model.RequestException;
 import java.time.Duration;
 import java.time.Instant;
@@ -13,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +33,7 @@ public final class Authenticator {
       CompletableFuture.completedFuture(Caller.UNRESTRICTED);
 
   /** {@code suspended} is what remains of {@code regular} during a suspension. */
-  private record VerifiedCaller(Caller regular, Caller suspended, TokenGrant grant) {}
+  private record VerifiedCaller(Caller regular, Caller suspended) {}
 
   private record Verification(
       TokenVerifier verifier, CompletableFuture<VerifiedCaller> caller, long startNanos) {}
@@ -39,19 +41,29 @@ public final class Authenticator {
   private final @Nullable ApiSecurity security;
   private final Supplier<Configuration> getConfiguration;
   private final Supplier<@Nullable Instant> findServiceTime;
+  private final Predicate<String> isSuspended;
   private final Executor verificationExecutor;
+  private final Executor issuerExecutor;
   private final IssueTimes issueTimes = new IssueTimes();
   private final Map<String, Verification> verificationByHeader = new ConcurrentHashMap<>();
 
-  /** Without {@code security}, every caller is {@link Caller#UNRESTRICTED}. */
+  /**
+   * Without {@code security}, every caller is {@link Caller#UNRESTRICTED}. {@code issuerExecutor}
+   * verifies the tokens that may wait for keys, so a silent issuer delays no handshake and no token
+   * with local keys.
+   */
   public Authenticator(
       @Nullable ApiSecurity security,
       Supplier<Configuration> getConfiguration,
+      Predicate<String> isSuspended,
       Supplier<@Nullable Instant> findServiceTime,
-      Executor verificationExecutor) {
+      Executor verificationExecutor,
+      Executor issuerExecutor) {
+    this.issuerExecutor = issuerExecutor;
     this.findServiceTime = findServiceTime;
     this.getConfiguration = getConfiguration;
     this.security = security;
+    this.isSuspended = isSuspended;
     this.verificationExecutor = verificationExecutor;
   }
 
@@ -84,7 +96,7 @@ public final class Authenticator {
         .thenApply(verified -> {
           Caller caller =
               permitsSuspended
-                      && verified.grant().isSuspended()
+                      && isSuspended.test(Objects.requireNonNull(verified.regular().operator()))
                       && verified.regular().mayManageFlights()
                   ? verified.suspended()
                   : verified.regular();
@@ -107,9 +119,11 @@ public final class Authenticator {
           verification.caller().completeExceptionally(exception);
         };
     try {
-      verificationExecutor.execute(() -> {
+      String token = header.substring(BEARER_PREFIX.length()).strip();
+      Executor executor =
+          tokenVerifier.findUrlIssuer(token) == null ? verificationExecutor : issuerExecutor;
+      executor.execute(() -> {
         try {
-          String token = header.substring(BEARER_PREFIX.length()).strip();
 
           Caller caller =
               issueTimes.limitIssueTime(
@@ -121,23 +135,26 @@ public final class Authenticator {
                   tokenVerifier,
                   Objects.requireNonNull(security),
                   getConfiguration,
-                  verificationExecutor);
+                  executor);
           Runnable tokenCheck =
               () -> {
                 caller.requireUnexpired(getTime());
                 grant.requireAccess(System.nanoTime());
               };
+          String operator = Objects.requireNonNull(caller.operator());
           Caller regular =
               caller.withAccessCheck(() -> {
                 tokenCheck.run();
-                grant.requireNotSuspended();
+                if (isSuspended.test(operator)) {
+                  throw OperatorSettings.createSuspendedError(operator);
+                }
               });
           Set<Scope> flightScopes = EnumSet.of(Scope.PLANS, Scope.EMERGENCY, Scope.CONSTRAINTS);
           flightScopes.retainAll(caller.scopes());
           Caller suspended =
               new Caller(
                   caller.operator(), flightScopes, caller.expiry(), caller.issueTime(), tokenCheck);
-          verification.caller().complete(new VerifiedCaller(regular, suspended, grant));
+          verification.caller().complete(new VerifiedCaller(regular, suspended));
         } catch (RuntimeException exception) {
           failVerification.accept(exception);
         }

@@ -146,8 +146,13 @@ public record Caller(
     requireScope(mayReadConfiguration(), Scope.READ, "the usage");
   }
 
+  public void authorizeSuspensions() {
+    requireScope(
+        scopes.contains(Scope.CONFIGURATION), Scope.CONFIGURATION, "a provisional suspension");
+  }
+
   public void authorizeAdministration() {
-    requireScope(isAuthority(), Scope.AUTHORITY, "an operator's statement");
+    requireScope(scopes.contains(Scope.RECOVERY), Scope.RECOVERY, "an operator's statement");
   }
 
   void requireUnexpired(Instant now) {

@@ -14,6 +14,8 @@ public enum Scope {
   AUTHORITY,
   /** Reads and changes the configuration, which includes whose tokens are valid. */
   CONFIGURATION,
+  /** Makes the statements of a recovery, of which a false one can lose plans. */
+  RECOVERY,
   /** Reads any operator's plans, and changes nothing. */
   READ,
   /** Grants only what every valid token has. */

@@ -73,19 +73,6 @@ final class TokenGrant {
     }
   }
 
-  boolean isSuspended() {
-    return getConfiguration.get().findOperatorSettings(operator)
-            instanceof OperatorSettings settings
-        && settings.suspended();
-  }
-
-  void requireNotSuspended() {
-    if (getConfiguration.get().findOperatorSettings(operator)
-        instanceof OperatorSettings settings) {
-      settings.requireNotSuspended();
-    }
-  }
-
   /** The calling thread must not wait for keys, so a change of their issuer ends the grant. */
   private void adoptVerifier(TokenVerifier latestVerifier) {
     TrustedIssuer urlIssuer = latestVerifier.findUrlIssuer(token);

@@ -56,7 +56,9 @@ public final class TokenVerifier {
   /** Returns the issuer of {@code token} if a verification may wait for that issuer's keys. */
   @Nullable TrustedIssuer findUrlIssuer(String token) {
     try {
-      return urlIssuerByName.get(parseToken(token).getJWTClaimsSet().getIssuer());
+      return urlIssuerByName.isEmpty()
+          ? null
+          : urlIssuerByName.get(parseToken(token).getJWTClaimsSet().getIssuer());
     } catch (ParseException _) {
       return null;
     }

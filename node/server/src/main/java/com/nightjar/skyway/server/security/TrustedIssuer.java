@@ -40,7 +40,9 @@ record TrustedIssuer(
     String issuer, String audience, JWKSource<SecurityContext> keys, Set<Scope> scopes) {
   /** These reach other operators' plans, and an issuer may use their names for other services. */
   static final List<String> PRIVILEGED_SCOPES =
-      Stream.of(Scope.AUTHORITY, Scope.CONFIGURATION, Scope.READ).map(Scope::getApiName).toList();
+      Stream.of(Scope.AUTHORITY, Scope.CONFIGURATION, Scope.READ, Scope.RECOVERY)
+          .map(Scope::getApiName)
+          .toList();
 
   /** The fields that name a file, relative to the list of issuers. */
   static final List<String> FILE_FIELDS = List.of("jwks_file", "ca_file");

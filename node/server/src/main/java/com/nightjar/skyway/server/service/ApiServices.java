@@ -72,7 +72,8 @@ public record ApiServices(
     ScheduledExecutorService schedulerThread,
     WorkerPool workers,
     WorkerPool analysisWorkers,
-    WorkerPool securityWorkers)
+    WorkerPool securityWorkers,
+    WorkerPool issuerWorkers)
     implements AutoCloseable {
 
   /** A request larger than this is parsed and validated on the workers. */
@@ -104,6 +105,7 @@ public record ApiServices(
     ReplicaCalls calls = new ReplicaCalls(replica, airspace.get(), scheduler);
     WorkerPool workers = new WorkerPool("skyway-api-worker");
     WorkerPool securityWorkers = new WorkerPool("skyway-api-security");
+    WorkerPool issuerWorkers = new WorkerPool("skyway-api-issuer");
     WorkerPool analysisWorkers = new WorkerPool("skyway-api-analysis");
     AnalysisRunner analyses = new AnalysisRunner(scheduler, analysisWorkers);
     BufferBudget bufferBudget = new BufferBudget();
@@ -143,8 +145,10 @@ public record ApiServices(
             new Authenticator(
                 security,
                 replica::getConfiguration,
+                configurations::isSuspended,
                 () -> findConfirmedTime(replica),
-                securityWorkers),
+                securityWorkers,
+                issuerWorkers),
             schedulerThread),
         admission,
         new OpenRequests(),
@@ -169,7 +173,8 @@ public record ApiServices(
         schedulerThread,
         workers,
         analysisWorkers,
-        securityWorkers);
+        securityWorkers,
+        issuerWorkers);
   }
 
   /**
@@ -219,6 +224,7 @@ public record ApiServices(
     workers.close();
     analysisWorkers.close();
     securityWorkers.close();
+    issuerWorkers.close();
   }
 
   private static @Nullable Instant findConfirmedTime(ReplicaService replica) {

@@ -82,6 +82,14 @@ final class ConnectionHandler extends ByteToMessageDecoder {
     if (tlsHandler != null) {
       PeerTls.verifyPeerName(tlsHandler, config.peers().get(received.sourceNode()).name());
     }
+    ChannelGroup peerChannels = endpoint.getContext().getPeerChannels(received.sourceNode());
+    // A move that follows this check finds the channel in the group, and closes it.
+    peerChannels.add(channel);
+    if (received.moveCount() < endpoint.getContext().getMinMoveCount(received.sourceNode())) {
+      throw new ProtocolException(
+          "node %s has moved, and this is its earlier process"
+              .formatted(config.peers().get(received.sourceNode()).name()));
+    }
     Handshake sent = request == null ? Handshake.create(config, received.sourceNode()) : request;
     if (request == null) {
       sendHandshake(channel, sent);
@@ -90,8 +98,6 @@ final class ConnectionHandler extends ByteToMessageDecoder {
           "node " + received.sourceNode() + " answered, expected " + request.targetNode());
     }
     endpoint.getContext().reportConnection(received.sourceNode());
-
-    ChannelGroup peerChannels = endpoint.getContext().getPeerChannels(received.sourceNode());
     context.pipeline().addBefore(context.name(), null, new SilenceDetector(peerChannels));
     CongestionControl.addHandler(channel, endpoint.getTrafficClass());
     peer = new PeerConnection(endpoint, channel, request != null, sent.connectionId(), received);

@@ -9,6 +9,7 @@ import java.util.UUID;
  * The payload of the first frame in each direction. The connecting node sends first.
  *
  * @param connectionId the random id that datagrams to the sender must carry
+ * @param moveCount see {@link TransportConfig#moveCount}
  */
 record Handshake(
     UUID clusterId,
@@ -16,8 +17,9 @@ record Handshake(
     int sourceNode,
     int targetNode,
     long connectionId,
-    long startNonce) {
-  static final int BYTES = 48;
+    long startNonce,
+    int moveCount) {
+  static final int BYTES = 52;
 
   private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -28,7 +30,8 @@ record Handshake(
         config.nodeIndex(),
         targetNode,
         RANDOM.nextLong(),
-        config.startNonce());
+        config.startNonce(),
+        config.moveCount());
   }
 
   static Handshake decode(ByteBuffer input) throws ProtocolException {
@@ -42,7 +45,8 @@ record Handshake(
         input.getInt(),
         input.getInt(),
         input.getLong(),
-        input.getLong());
+        input.getLong(),
+        input.getInt());
   }
 
   ByteBuffer encode() {
@@ -54,6 +58,7 @@ record Handshake(
         .putInt(targetNode)
         .putLong(connectionId)
         .putLong(startNonce)
+        .putInt(moveCount)
         .flip();
   }
 

@@ -12,7 +12,10 @@ public enum LayoutDocument {
   VERSION(-5),
 
   /** A node with a damaged block sends a request for its plans. */
-  PLANS(-6);
+  PLANS(-6),
+
+  /** A moved node sends its new addresses, because the peer would ask at the earlier ones. */
+  MOVE(-7);
 
   private final long transportId;
 

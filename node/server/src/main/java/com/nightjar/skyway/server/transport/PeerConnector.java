@@ -44,7 +44,7 @@ final class PeerConnector {
     nextAttemptNanos = nowNanos + ATTEMPT_INTERVAL_NANOS;
     isResolving = true;
     TransportContext context = endpoint.getContext();
-    PeerAddress peer = context.getConfig().peers().get(peerNode);
+    PeerAddress peer = context.getAddress(peerNode);
     var _ =
         CompletableFuture.supplyAsync(
                 () -> new InetSocketAddress(peer.host(), peer.port()),

@@ -51,12 +51,7 @@ public final class PeerListener implements AutoCloseable {
   private final SessionRegistry sessionRegistry = new SessionRegistry();
   private volatile Function<LayoutDocument, byte[]> layoutSource = _ -> new byte[0];
   private volatile Consumer<byte[]> offerReceiver = _ -> {};
-  private volatile RequestHandler historySource =
-      (_, _) -> CompletableFuture.failedFuture(new IOException("the node has no history"));
-  private volatile RequestHandler planSource =
-      (_, _) -> CompletableFuture.failedFuture(new IOException("the node is starting"));
-  private volatile RequestHandler versionHandler =
-      (_, _) -> CompletableFuture.failedFuture(new IOException("the node is starting"));
+  private final Map<LayoutDocument, RequestHandler> handlersByKind = new ConcurrentHashMap<>();
   private volatile Supplier<VersionRange> versionSource =
       () -> VersionRange.ofSingle(ClusterVersion.OLDEST.getNumber());
   private volatile LongConsumer unknownTransportListener = _ -> {};
@@ -78,35 +73,22 @@ public final class PeerListener implements AutoCloseable {
     offerReceiver = receiver;
   }
 
-  /** Sets what answers a peer's {@link #queryHistory}. */
-  public void setHistorySource(RequestHandler source) {
-    historySource = source;
+  /** Sets what answers a peer's {@link #sendRequest} of {@code kind}. Until then it fails. */
+  public void setRequestHandler(LayoutDocument kind, RequestHandler handler) {
+    handlersByKind.put(kind, handler);
   }
 
-  /** Sends {@code request} to the history source of {@code peer}, across generations. */
-  public CompletableFuture<byte[]> queryHistory(PeerAddress peer, byte[] request) {
-    return layoutQuery.sendQuery(peer, LayoutDocument.HISTORY, request);
+  /**
+   * Sends {@code request} to {@code peer}. It needs no transport, so it works across generations.
+   */
+  public CompletableFuture<byte[]> sendRequest(
+      PeerAddress peer, LayoutDocument kind, byte[] request) {
+    return layoutQuery.sendQuery(peer, kind, request);
   }
 
-  /** Sets what answers a peer's {@link #queryPlans}. */
-  public void setPlanSource(RequestHandler source) {
-    planSource = source;
-  }
-
-  /** Sends {@code request} to the plan source of {@code peer}. It needs no running transport. */
-  public CompletableFuture<byte[]> queryPlans(PeerAddress peer, byte[] request) {
-    return layoutQuery.sendQuery(peer, LayoutDocument.PLANS, request);
-  }
-
-  /** Sets this node's versions, and what answers a peer's {@link #queryVersion}. */
-  public void setVersionSource(Supplier<VersionRange> source, RequestHandler handler) {
+  /** Sets this node's versions. */
+  public void setVersionSource(Supplier<VersionRange> source) {
     versionSource = source;
-    versionHandler = handler;
-  }
-
-  /** Sends {@code request} to the version handler of {@code peer}. */
-  public CompletableFuture<byte[]> queryVersion(PeerAddress peer, byte[] request) {
-    return layoutQuery.sendQuery(peer, LayoutDocument.VERSION, request);
   }
 
   /** Sets what receives the id in a connection, not yet authenticated, to no running transport. */
@@ -199,14 +181,12 @@ public final class PeerListener implements AutoCloseable {
   void answerLayoutQuery(Channel channel, LayoutDocument kind) {
     if (kind == LayoutDocument.OFFER) {
       layoutQuery.receiveOffer(channel, offerReceiver);
-    } else if (kind == LayoutDocument.HISTORY) {
-      layoutQuery.answerRequest(channel, historySource);
-    } else if (kind == LayoutDocument.PLANS) {
-      layoutQuery.answerRequest(channel, planSource);
-    } else if (kind == LayoutDocument.VERSION) {
-      layoutQuery.answerRequest(channel, versionHandler);
-    } else {
+    } else if (kind == LayoutDocument.SUMMARY || kind == LayoutDocument.FULL) {
       layoutQuery.answerQuery(channel, layoutSource.apply(kind));
+    } else if (handlersByKind.get(kind) instanceof RequestHandler handler) {
+      layoutQuery.answerRequest(channel, handler);
+    } else {
+      var _ = channel.close();
     }
   }
 

@@ -52,6 +52,11 @@ public final class PeerTransport {
     context.setRefusalListener(listener);
   }
 
+  /** Connects to a peer at another address, and no longer to its processes with a lower count. */
+  public void movePeer(int peerNode, String host, int port, int moveCount) {
+    context.movePeer(peerNode, host, port, moveCount);
+  }
+
   public void stopAccepting() {
     listener.removeTransport(context.getConfig().transportId());
   }

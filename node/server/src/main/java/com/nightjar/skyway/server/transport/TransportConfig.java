@@ -11,6 +11,7 @@ import org.slf4j.Logger;
  * @param transportId tells apart the transports that share a {@link PeerListener}; not negative
  * @param configurationHash a hash of the settings that must be equal on all nodes
  * @param startNonce a value that differs for each start of this node
+ * @param moveCount how often this node has got new addresses
  * @param peers every node of the cluster, by node index
  * @param tls null in an insecure cluster
  */
@@ -20,6 +21,20 @@ public record TransportConfig(
     long configurationHash,
     int nodeIndex,
     long startNonce,
+    int moveCount,
     List<PeerAddress> peers,
     @Nullable PeerTls tls,
-    Logger logger) {}
+    Logger logger) {
+  /** Creates the settings of a node that has never moved. */
+  public TransportConfig(
+      UUID clusterId,
+      long transportId,
+      long configurationHash,
+      int nodeIndex,
+      long startNonce,
+      List<PeerAddress> peers,
+      @Nullable PeerTls tls,
+      Logger logger) {
+    this(clusterId, transportId, configurationHash, nodeIndex, startNonce, 0, peers, tls, logger);
+  }
+}

@@ -13,11 +13,14 @@ import java.util.function.IntConsumer;
 /** The state that all traffic classes share. Thread-safe. */
 final class TransportContext {
 
+  private record MovedPeer(PeerAddress address, int moveCount) {}
+
   private final TransportConfig config;
   private final ReachabilityLogger reachability;
   private final TransportMonitor monitor;
   private final PeerListener peerListener;
   private final Map<Integer, ChannelGroup> channelsByPeer = new ConcurrentHashMap<>();
+  private final Map<Integer, MovedPeer> movedPeers = new ConcurrentHashMap<>();
   private volatile IntConsumer refusalListener = _ -> {};
 
   TransportContext(TransportConfig config, PeerListener listener) {
@@ -33,6 +36,27 @@ final class TransportContext {
 
   TransportConfig getConfig() {
     return config;
+  }
+
+  PeerAddress getAddress(int peerNode) {
+    return movedPeers.get(peerNode) instanceof MovedPeer moved
+        ? moved.address()
+        : config.peers().get(peerNode);
+  }
+
+  /** Returns the lowest {@link Handshake#moveCount} that {@code peerNode} may state. */
+  int getMinMoveCount(int peerNode) {
+    return movedPeers.get(peerNode) instanceof MovedPeer moved ? moved.moveCount() : 0;
+  }
+
+  void movePeer(int peerNode, String host, int port, int moveCount) {
+    PeerAddress earlier = config.peers().get(peerNode);
+    MovedPeer moved =
+        new MovedPeer(
+            new PeerAddress(earlier.name(), host, port, earlier.sendDelayMicros()), moveCount);
+    if (!moved.equals(movedPeers.put(peerNode, moved))) {
+      var _ = getPeerChannels(peerNode).close();
+    }
   }
 
   SessionRegistry getSessionRegistry() {
@@ -62,11 +86,11 @@ final class TransportContext {
 
   void reportConnection(int peerNode) {
     getCounter(TransportCounter.OPENED_CONNECTIONS).increment();
-    reachability.reportConnection(config.peers().get(peerNode));
+    reachability.reportConnection(getAddress(peerNode));
   }
 
   void reportFailedAttempt(int peerNode, String reason) {
-    reachability.reportFailure(config.peers().get(peerNode), reason, System.nanoTime());
+    reachability.reportFailure(getAddress(peerNode), reason, System.nanoTime());
   }
 
   void setRefusalListener(IntConsumer listener) {

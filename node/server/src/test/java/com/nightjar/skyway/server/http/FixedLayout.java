@@ -4,6 +4,7 @@ import com.nightjar.skyway.api.LayoutProgress;
 import com.nightjar.skyway.api.LayoutStep;
 import com.nightjar.skyway.membership.ClusterLayouts;
 import com.nightjar.skyway.membership.Layout;
+import com.nightjar.skyway.membership.ProvisionalSuspensions;
 import com.nightjar.skyway.membership.VersionReport;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.ClusterVersion;
@@ -76,6 +77,16 @@ record FixedLayout(Layout layout) implements LayoutService {
   @Override
   public ClusterVersion getClusterVersion() {
     return ClusterVersion.LATEST;
+  }
+
+  @Override
+  public ProvisionalSuspensions getSuspensions() {
+    return ProvisionalSuspensions.NONE;
+  }
+
+  @Override
+  public ProvisionalSuspensions addSuspension(ProvisionalSuspensions.Entry entry) {
+    throw new UnsupportedOperationException();
   }
 
   @Override

@@ -8,7 +8,6 @@ import com.nightjar.skyway.server.cluster.SecurityFiles;
 import com.nightjar.skyway.server.transport.PeerTls;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -43,15 +42,23 @@ class CertificateExpiryTest {
   void expiryChangesOnlyOnceTheNewCertificateIsLoaded() throws Exception {
     Instant oldExpiry = CertificateAuthority.readExpiry(files.getNodeCertificate("a-0"));
 
-    Files.copy(
-        files.getNodeCertificate("b-0"),
-        files.getNodeCertificate("a-0"),
-        StandardCopyOption.REPLACE_EXISTING);
+    byte[] oldKey = Files.readAllBytes(files.getNodeKey("a-0"));
+
+    // The second region's certificates last a week longer.
+    CertificateAuthority.load(files)
+        .issueNodeCertificate(
+            new Topology(
+                TOPOLOGY.regions(),
+                List.of(
+                    new Topology.Node("b-0", "a", 0, "b", 7000, 8000, 0),
+                    new Topology.Node("a-0", "b", 0, "a", 7000, 8000, 0))),
+            1);
+    byte[] newKey = Files.readAllBytes(files.getNodeKey("a-0"));
+    Files.write(files.getNodeKey("a-0"), oldKey);
     tls.reloadIfChanged();
     assertThat(tls.getServerContext().getCertificateExpiry()).isEqualTo(oldExpiry);
 
-    Files.copy(
-        files.getNodeKey("b-0"), files.getNodeKey("a-0"), StandardCopyOption.REPLACE_EXISTING);
+    Files.write(files.getNodeKey("a-0"), newKey);
     tls.reloadIfChanged();
     assertThat(tls.getServerContext().getCertificateExpiry()).isAfter(oldExpiry);
   }

@@ -345,7 +345,7 @@ final class PeerTransportTest {
     parts.add(new Preamble(VERSIONS, 0, TrafficClass.LIVE, false).encode());
     parts.add(
         Frames.encodeFrame(
-            Frames.CONTROL_TYPE, new Handshake(CLUSTER_ID, 0, 1, 0, 7, startNonce).encode()));
+            Frames.CONTROL_TYPE, new Handshake(CLUSTER_ID, 0, 1, 0, 7, startNonce, 0).encode()));
     for (int index = 0; index < texts.length; index++) {
       parts.add(
           Frames.encodeFrame(

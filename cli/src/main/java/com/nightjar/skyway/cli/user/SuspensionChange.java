@@ -1,0 +1,125 @@
+package com.nightjar.skyway.cli.user;
+
+import com.nightjar.skyway.api.AnswerJson;
+import com.nightjar.skyway.api.ConfigurationAnswer;
+import com.nightjar.skyway.api.SuspensionJson;
+import com.nightjar.skyway.client.SkywayClient;
+import com.nightjar.skyway.membership.ProvisionalSuspensions;
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.Topology;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Suspends or resumes an operator in the configuration, or provisionally while a shard is down. */
+final class SuspensionChange {
+  private final SkywayClient client;
+  private final ChangeOptions change;
+  private final String operator;
+
+  SuspensionChange(SkywayClient client, ChangeOptions change, String operator) {
+    this.client = client;
+    this.change = change;
+    this.operator = operator;
+  }
+
+  /** Returns the exit code. */
+  int suspendOperator(ChangeOptions.EditFactory factory) throws IOException {
+    ChangeOptions.Report report;
+    try {
+      report = change.submitChange(client, change.getOperator(), factory);
+    } catch (RequestException error) {
+      if (error.getCode() != ErrorCode.UNAVAILABLE || change.isDryRun()) {
+        throw error;
+      }
+      change.printProgress(String.valueOf(error.getMessage()));
+      return suspendProvisionally();
+    }
+    if (report.outcome() == ChangeOptions.Outcome.UNDECIDED) {
+      return suspendProvisionally();
+    }
+    if (report.outcome() != ChangeOptions.Outcome.SUPERSEDED) {
+      var _ = endProvisionalSuspension();
+    }
+    return change.printReport(report);
+  }
+
+  /** Returns the exit code. */
+  int resumeOperator(ChangeOptions.EditFactory factory) throws IOException {
+    boolean hasEnded = endProvisionalSuspension();
+    // A latest read needs every shard.
+    if (hasEnded
+        && factory.createEdit(
+                client
+                    .readJson("/v1/configuration?consistency=local", ConfigurationAnswer.class)
+                    .toConfiguration())
+            == null) {
+      return change.printReport(
+          new ChangeOptions.Report(ChangeOptions.Outcome.PROVISIONAL, 0, null, null),
+          "applied: the provisional suspension has ended");
+    }
+    return change.printReport(change.submitChange(client, change.getOperator(), factory));
+  }
+
+  private int suspendProvisionally() {
+    int nodeCount = sendEntry(readEntry(), /* isSuspended= */ true);
+    return change.printReport(
+        new ChangeOptions.Report(ChangeOptions.Outcome.PROVISIONAL, 0, null, null),
+        "applied provisionally on %d of %d nodes, from which the others learn it; repeat the command once every shard serves"
+            .formatted(nodeCount, listNodes().size()));
+  }
+
+  /** Returns whether there was one. */
+  private boolean endProvisionalSuspension() {
+    if (change.isDryRun()) {
+      return false;
+    }
+    ProvisionalSuspensions.Entry entry = readEntry();
+    return entry.suspended() && sendEntry(entry, /* isSuspended= */ false) > 0;
+  }
+
+  private ProvisionalSuspensions.Entry readEntry() {
+    return callNodes(null).stream()
+        .reduce(ProvisionalSuspensions.NONE, ProvisionalSuspensions::mergeSuspensions)
+        .getEntry(operator);
+  }
+
+  /** Returns how many nodes have stored the successor of {@code entry}. */
+  private int sendEntry(ProvisionalSuspensions.Entry entry, boolean isSuspended) {
+    return callNodes(
+            AnswerJson.formatAnswer(
+                new ProvisionalSuspensions.Entry(operator, entry.version() + 1, isSuspended)))
+        .size();
+  }
+
+  /** Returns the answers of the nodes that respond, of which there is at least one. */
+  private List<ProvisionalSuspensions> callNodes(byte @Nullable [] body) {
+    List<CompletableFuture<Optional<ProvisionalSuspensions>>> calls =
+        listNodes().stream().map(node -> client.callAsync(() -> callNode(node, body))).toList();
+    List<ProvisionalSuspensions> answers =
+        calls.stream().flatMap(call -> call.join().stream()).toList();
+    if (answers.isEmpty()) {
+      throw new RequestException(ErrorCode.UNAVAILABLE, "no node answers " + SuspensionJson.PATH);
+    }
+    return answers;
+  }
+
+  private Optional<ProvisionalSuspensions> callNode(Topology.Node node, byte @Nullable [] body) {
+    try {
+      return Optional.of(
+          client.callNode(node, SuspensionJson.PATH, body, ProvisionalSuspensions.class));
+    } catch (RequestException error) {
+      if (error.getCode() != ErrorCode.UNAVAILABLE) {
+        throw error;
+      }
+      return Optional.empty();
+    }
+  }
+
+  private List<Topology.Node> listNodes() {
+    return client.getCluster().topology().nodes();
+  }
+}

@@ -32,3 +32,15 @@ that node in the search, and so does a different number of processors. Below 1.3
 
 A search always finds a map that suits its own sample better. So half of the sample finds the map, and the other half judges both maps. The search gets a quarter of the usual work,
 and runs only if a node uses half of its capacity.
+
+## Independent test
+
+A tester (a model) ran three secure regions of two shards under six writers. It interrupted a rebalance during the copy, killed a node, and ran the command again.
+All 3,702 verdicts were unchanged in the final listing, no cell was overloaded, the digests were equal, and the slowest plan took 5.1 s. Statuses and dry runs worked with no sample and with a paused node.
+
+| fault | fix |
+|---|---|
+| A node that had just restarted counted as 1.7 to 2.6 times as slow, so a rebalance after a rolling restart would have starved it | A node's speed counts from its third minute |
+| The saved sample had no checksum. One wrong zone in it failed a rebalance with `Index 1966445568 out of bounds`, until it aged out | The file is gzipped, and dropped if its checksum differs |
+
+Not changed: a node that is down contributes no traffic to the map, and `--partitions` without any sample replaces a balanced map. The command prints both counts.

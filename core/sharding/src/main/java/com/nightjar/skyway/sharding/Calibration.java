@@ -46,9 +46,11 @@ public record Calibration(double planRate, Map<String, Double> slownessByNode) {
     usageByNode.forEach((name, usage) -> {
       int node = topology.findNodeIndex(name);
       double cores = modelledCores.get(node) + ShardCostModel.REQUEST_SECONDS * foreignRates[node];
-      ratioByNode.put(name, usage.busyCores() / cores);
+      if (!usage.isStarting()) {
+        ratioByNode.put(name, usage.busyCores() / cores);
+      }
     });
-    double usualRatio = findMedian(ratioByNode.values());
+    double usualRatio = ratioByNode.isEmpty() ? 1 : findMedian(ratioByNode.values());
     double usualProcessorCount =
         findMedian(usageByNode.values().stream().map(NodeUsage::processorCount).toList());
     Map<String, Double> slownessByNode = new TreeMap<>();

@@ -199,14 +199,43 @@ class ShardBalancerTest {
             map,
             AIRSPACE,
             Map.of(
-                "seattle0", new NodeUsage(4, 0.84, 0.5, 60, plans),
-                "seattle1", new NodeUsage(4, 0.36, 0.2, 60, List.of()),
-                "seattle2", new NodeUsage(4, 0.72, 0.4, 60, List.of()),
-                "seattle3", new NodeUsage(2, 0.36, 0.2, 60, List.of())));
+                "seattle0", new NodeUsage(4, 0.84, 0.5, 60, plans, /* isStarting= */ false),
+                "seattle1", new NodeUsage(4, 0.36, 0.2, 60, List.of(), /* isStarting= */ false),
+                "seattle2", new NodeUsage(4, 0.72, 0.4, 60, List.of(), /* isStarting= */ false),
+                "seattle3", new NodeUsage(2, 0.36, 0.2, 60, List.of(), /* isStarting= */ false)));
 
     assertThat(topology.nodes())
         .map(node -> Math.round(10 * calibration.getSlowness(node.name())))
         .containsExactly(10L, 10L, 20L, 20L);
+  }
+
+  @Test
+  void takesNoStartingNodeForASlowOne() {
+    Topology topology = createTopology(1, 2);
+    ShardMap map = ShardMap.createHashed(2, AIRSPACE);
+
+    for (boolean isFirstStarting : List.of(false, true)) {
+      Map<String, NodeUsage> usageByNode =
+          Map.of(
+              "seattle0", new NodeUsage(4, 0.3, 0.2, 60, List.of(), isFirstStarting),
+              "seattle1", new NodeUsage(4, 0.9, 0.4, 5, List.of(), /* isStarting= */ true));
+
+      assertThat(Calibration.measure(topology, map, AIRSPACE, usageByNode).getSlowness("seattle1"))
+          .isOne();
+    }
+  }
+
+  /** Reads or a catch-up can keep a node busy while hardly any plan arrives. */
+  @Test
+  void estimatesNoGainWithoutTraffic() {
+    Topology topology = createTopology(1, 2);
+    ShardMap map = ShardMap.createHashed(2, AIRSPACE);
+
+    for (int planCount = 0; planCount < 2; planCount++) {
+      assertThat(balancer.estimateRebalanceGain(topology, map, Calibration.createUniform(topology)))
+          .isBetween(0.0, 0.01);
+      addPlans(1, cells.getFirst());
+    }
   }
 
   @Test

@@ -7,7 +7,11 @@ import com.nightjar.skyway.sharding.NodeUsage;
 import com.nightjar.skyway.sharding.SampledPlan;
 import com.nightjar.skyway.sharding.ShardBalancer;
 import com.nightjar.skyway.storage.DurableFiles;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,6 +24,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,7 +93,8 @@ public final class UsageService implements AutoCloseable {
         demand.totalCores(),
         demand.busiestThreadCores(),
         Math.min((double) seconds, (double) (nowMillis - firstMillis) / 1000),
-        SampledPlan.resamplePlans(plans, maxPlanCount, ThreadLocalRandom.current()));
+        SampledPlan.resamplePlans(plans, maxPlanCount, ThreadLocalRandom.current()),
+        nowMillis - startMillis < 2000L * NodeUsage.MEASURED_SECONDS);
   }
 
   private void addReading() {
@@ -107,19 +114,30 @@ public final class UsageService implements AutoCloseable {
 
   private void loadSample(Path file) {
     savedMillis = startMillis;
-    try {
+    try (InputStream input =
+        new GZIPInputStream(new ByteArrayInputStream(Files.readAllBytes(file)))) {
+      // The stream compares its checksum only at its end.
       traffic.restoreLevels(
-          AnswerJson.MAPPER.readValue(Files.readAllBytes(file), SampledPlan[][].class));
+          AnswerJson.MAPPER.readValue(input.readAllBytes(), SampledPlan[][].class));
     } catch (IOException _) {
       // New traffic replaces an absent or damaged sample.
     }
+  }
+
+  /** Compresses for the checksum: one wrong digit of a zone would fail every rebalance. */
+  static byte[] encodeSample(SampledPlan[][] levels) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (OutputStream output = new GZIPOutputStream(bytes)) {
+      output.write(AnswerJson.formatAnswer(levels));
+    }
+    return bytes.toByteArray();
   }
 
   private void saveSample(Path file) {
     long nowMillis = System.currentTimeMillis();
     try {
       if (!traffic.listPlans(savedMillis).isEmpty()) {
-        DurableFiles.replaceFile(file, AnswerJson.formatAnswer(traffic.copyLevels()));
+        DurableFiles.replaceFile(file, encodeSample(traffic.copyLevels()));
         savedMillis = nowMillis;
       }
     } catch (IOException _) {

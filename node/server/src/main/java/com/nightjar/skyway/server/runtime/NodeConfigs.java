@@ -152,7 +152,7 @@ final class NodeConfigs {
         settings.nodeName(),
         getListenHost(getNode(layouts.getServingLayout())),
         loadApiSecurity(),
-        settings.dataDirectory().resolve("traffic-sample.json"));
+        settings.dataDirectory().resolve("traffic-sample.json.gz"));
   }
 
   /** Adopts changed certificates, token keys and issuers. Any thread may call it. */

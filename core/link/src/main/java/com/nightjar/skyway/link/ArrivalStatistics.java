@@ -91,6 +91,7 @@ final class ArrivalStatistics {
 
   void ignoreGaps(long nowMicros) {
     reorderEndMicros = nowMicros + CARRIER_CHANGE_MICROS;
+    lossExpiryMicros = Long.MIN_VALUE;
   }
 
   void writeFeedback(PacketHeader header) {

@@ -73,6 +73,7 @@ public final class Link {
   private long gaplessMicros;
   private boolean hasUnreportedArrival;
   private boolean isPeerCongested;
+  private boolean isPathValid = true;
 
   public Link(LinkGroup group, PacketSender sender, long nowMicros) {
     this.group = group;
@@ -202,14 +203,21 @@ public final class Link {
     return new LinkState(congestion.isCongested(), capacity, backlogMicros, isInboundDelayed);
   }
 
-  /** Returns whether a packet from before {@link #setMaxPacketBytes} is larger and undelivered. */
-  public boolean hasOversizedPacket() {
-    return sendBuffer.hasOversizedSymbol();
+  /**
+   * Returns whether packets need a second, reliable carrier. Smaller packets follow oversized ones
+   * there, because overtaking those would make them count as lost.
+   */
+  public boolean needsReliableCarrier() {
+    return !isPathValid || sendBuffer.hasOversizedSymbol();
+  }
+
+  void setPathValid(boolean isValid) {
+    isPathValid = isValid;
   }
 
   /**
    * Records that the next packet has taken a second carrier, which the first may overtake. For some
-   * time, a gap is then no loss.
+   * time, a gap is then no loss, and nor were those before it.
    */
   public void recordSecondCarrier(long nowMicros) {
     arrivals.ignoreGaps(nowMicros);
@@ -253,7 +261,7 @@ public final class Link {
     long end = sendBuffer.getSentEnd();
     for (long sequence = start; sequence < end; sequence++) {
       // Only the last packet of a segmented batch may be short, so the repair packets precede it.
-      if (sequence == end - 1) {
+      if (sequence == end - 1 && !needsReliableCarrier()) {
         sendRepairs(nowMicros, (int) (end - start));
       }
       sendSource(nowMicros, PacketKind.SOURCE, sequence);

@@ -44,6 +44,7 @@ public final class PathValidator {
   public PathValidator(Link link, ProbeSender sender) {
     this.link = link;
     this.sender = sender;
+    link.setPathValid(false);
   }
 
   /** Returns whether {@code packet} is for a validator, and not for its link. */
@@ -56,14 +57,6 @@ public final class PathValidator {
     return maxPacketBytes;
   }
 
-  /**
-   * Returns whether the link's packets need the reliable carrier. Smaller packets follow oversized
-   * ones there, because overtaking those would make them count as lost.
-   */
-  public boolean needsReliableCarrier() {
-    return maxPacketBytes == 0 || link.hasOversizedPacket();
-  }
-
   /** Invalidates a stalled path, and probes the sizes that are not validated. */
   public void checkPath(long nowMicros) {
     long timeoutMicros =
@@ -74,6 +67,7 @@ public final class PathValidator {
         && Math.min(link.getStallMicros(nowMicros), nowMicros - validatedMicros) > timeoutMicros) {
       stalledPacketBytes = maxPacketBytes;
       maxPacketBytes = 0;
+      link.setPathValid(false);
       validationNumber++;
       nextProbeMicros = nowMicros;
       probeIntervalMicros = MIN_PROBE_INTERVAL_MICROS;
@@ -111,6 +105,7 @@ public final class PathValidator {
       maxPacketBytes = size;
       validatedMicros = nowMicros;
       link.setMaxPacketBytes(size);
+      link.setPathValid(true);
       finishStall();
     }
     return true;

@@ -24,7 +24,7 @@ final class LinkPair {
   final class End {
     final SimulatedPath path = new SimulatedPath(random);
 
-    /** Has no MTU. It is used while {@link #hasSecondCarrier} and the validator requires it. */
+    /** Has no MTU. It is used while {@link #hasSecondCarrier} and the link requires it. */
     final SimulatedPath secondPath = new SimulatedPath(random);
 
     final Link link;
@@ -80,7 +80,7 @@ final class LinkPair {
     }
 
     private SimulatedPath selectPath() {
-      return hasSecondCarrier && validator.needsReliableCarrier() ? secondPath : path;
+      return hasSecondCarrier && link.needsReliableCarrier() ? secondPath : path;
     }
 
     private void runPoll(End peer) {

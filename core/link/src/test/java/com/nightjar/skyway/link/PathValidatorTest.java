@@ -41,6 +41,8 @@ final class PathValidatorTest {
     pair.first.clearStatistics();
     pair.runFor(SECOND_MICROS);
     assertThat(pair.first.getExtraDelayMicros(1)).isZero();
+    assertThat(pair.first.getPacketCount(Link.PacketKind.REPAIR))
+        .isLessThanOrEqualTo(mtu < 1_280 ? 0 : SECOND_MICROS / pair.first.messageIntervalMicros);
   }
 
   @Test

@@ -72,7 +72,7 @@ final class FrameSender {
   void refreshLinkStates() {
     for (PeerLink link : peers.getLinks()) {
       if (link.peer != member.memberIndex) {
-        link.backlog.setState(environment.getLinkState(link.peer));
+        link.backlog.setState(environment.getLinkState(link.peer), clock.getNowMicros());
       }
     }
   }

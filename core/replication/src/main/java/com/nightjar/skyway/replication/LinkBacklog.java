@@ -28,12 +28,23 @@ final class LinkBacklog {
   private static final long MAX_FRAME_INTERVAL_MICROS = 50_000;
 
   private LinkState state = LinkState.UNCONGESTED;
+  private long delayedAtMicros = Timing.DISTANT_PAST_MICROS;
+  private boolean isEchoDelayed;
   private long addedBytes;
   private long withheldBytes;
 
-  void setState(LinkState newState) {
+  void setState(LinkState newState, long nowMicros) {
     state = newState;
     addedBytes = 0;
+    if (state.isCongested() || state.isInboundDelayed()) {
+      delayedAtMicros = nowMicros;
+    }
+    isEchoDelayed = nowMicros - delayedAtMicros < Timing.CONGESTION_ALLOWANCE_MICROS;
+  }
+
+  /** Returns whether either direction has a delay, or has had one whose backlog may remain. */
+  boolean isEchoDelayed() {
+    return isEchoDelayed;
   }
 
   /** Counts a message that the last state does not include. */

@@ -128,7 +128,7 @@ final class PeerLink {
   /** Returns the time until which frames are known to have passed in both directions recently. */
   long getReachableUntilMicros() {
     return reachableUntilMicros
-        + (backlog.isCongested() || isInboundCongested() ? Timing.CONGESTION_ALLOWANCE_MICROS : 0);
+        + (backlog.isEchoDelayed() ? Timing.CONGESTION_ALLOWANCE_MICROS : 0);
   }
 
   boolean isReachable(long nowMicros) {

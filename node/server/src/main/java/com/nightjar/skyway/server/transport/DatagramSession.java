@@ -149,7 +149,7 @@ final class DatagramSession {
     } else if (kind == Link.PacketKind.RETRANSMISSION) {
       context.getCounter(TransportCounter.RETRANSMITTED_PACKETS).increment();
     }
-    if (validator.needsReliableCarrier() || packet.remaining() > validator.getMaxPacketBytes()) {
+    if (link.needsReliableCarrier() || packet.remaining() > validator.getMaxPacketBytes()) {
       connection.writeFrame(Frames.encodeFrame(Frames.PACKET_TYPE, packet));
     } else {
       writeDatagram(packet);

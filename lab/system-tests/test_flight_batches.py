@@ -72,4 +72,3 @@ def test_each_order_books_once_when_batches_are_regrouped_and_nodes_are_killed()
         admitted = sorted((plan["reference"], plan["id"]) for plan in listing if plan["status"] == "admitted")
         assert [reference for reference, _ in admitted] == sorted(order["reference"] for order in orders)
         assert {reference: {plan_id} for reference, plan_id in admitted} == booked_ids_by_reference
-        print(outcome_counts, len(listing))

@@ -30,6 +30,7 @@ The two `recovery-model-*.patch` files are separate changes to the C++ model of 
 | | [separate-machines](separate-machines.md) | What does the rush cost on 12 to 204 unselected machines? |
 | | [idle-polling](idle-polling.md) | Why do nodes fall behind on machines with idle cores? |
 | | [shard-map](shard-map.md) | How are zones divided between shards? |
+| | [load-spreading](load-spreading.md) | How does load follow capacity? |
 | | [shard-packets](shard-packets.md) | What do packets cost on machines with two cores? |
 | Engine | [conflict-index](conflict-index.md) | How are millions of live flights indexed? |
 | | [guard-and-residue](guard-and-residue.md) | When is a plan indexed, and how does the residue wait? |

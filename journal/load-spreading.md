@@ -1,0 +1,97 @@
+# How does load follow capacity?
+
+## Problem
+
+With 17 shards the busiest node had 5 times the mean's requests, and machines differ by a factor of 2. Two or three machines set the p99 while the others were half idle.
+A node gave up work only when it was 1.5 s behind, and then all of it at once, to one neighbour.
+
+Most of the imbalance lies between regions: Dallas sends 27% of the rush, or 3.2 times the mean. So a region's other nodes can absorb a slow machine, but not a busy region.
+
+## The signal
+
+| option | assessment |
+|---|---|
+| Utilization | Not built. A machine with two cores saturates at 1.55, or at 0.5 if its host withholds time |
+| The queueing delay of admission control | It includes an idle thread's sleep of 10 ms, so it shows only an overload. It is the signal's lower bound, less those 10 ms |
+| **The time from an entry's posting to the end of its step, plus the mean lateness of the protocol thread** | 0.2 to 0.5 ms on an idle node, 2 to 3 ms at 90% of its capacity, and then tens |
+
+`DelayMeter` takes the median of seven windows of 100 ms, so one stall moves nothing. Each batch between nodes carries the result, and only a delayed node probes others.
+
+## Designs
+
+| design | relieves the node of | costs a moved request | starts at |
+|---|---|---|---|
+| **Steering to the region's other nodes,** by the header `Skyway-Steer` | TLS, HTTP, parsing, validation, the reads of targets and cores | 7 ms | 4 ms |
+| **Steering to the shard's nodes in the nearest regions** | everything but the entry | a round trip, 40 to 60 ms | 12 ms |
+| **Handoff** by the nodes themselves, of plans and votes | stamping, sending and the wait in its queue | the same round trip, and a second node's CPU time | 25 ms |
+| Relays | at most half of the sending | | not built |
+
+Each is one `ShareController`. A header holds shares, not one node, because the whole of Dallas's requests overloads Denver. A client sends 4 ms of requests to one node, so that they still share packets.
+A vote is requested from the other region in addition to the slow node's push, so a wrong choice costs no time. Parts stay with the slow node, whose watermark lead already redirects them.
+
+**Passing the whole submission to its home node** would save an amendment one hop. It was not built: the home node would read the targets again, which is the work that steering removes, and a load balancer's clients already lose under 15 ms.
+
+## What forwarding costs
+
+Three regions of three secure nodes shared 11 cores, with a 6 ms flush and the rush at 9,000 operations/s. Runs of 9 s alternated, with at most 0.3 core stolen. They were not verified.
+
+| routing | p50 | p99 of each run | API, deciding and protocol cores of a node with 700 requests/s |
+|---|---|---|---|
+| to the home node | 63 | 71, 71, 73 | 0.09, 0.115, 0.095 |
+| to a random node, so two thirds are forwarded | 70 | 82, 84, 86 | 0.09, 0.123, 0.113 |
+
+So a forwarded request costs both nodes together about 55 µs, mostly for its packets, and the receiver's API threads take about 70 µs more for each further request. A node that steered 98% of 1,900 requests/s to
+its region went from 0.13 to 0.05 core in its API threads, and its other threads stayed the same.
+
+## Each design by itself
+
+**48 secure processes on one host of 32 cores,** with 2-core options and the rush at 20,000/s (93946050). The busiest node had two cores of its own, and was stopped for 4 of every 6 ms in the slow phases.
+Phases of 15 s alternated in one unverified run. Each figure is the p99 of all plans in one of a phase's last two intervals of 5 s.
+
+| phase | p99 |
+|---|---|
+| no slow node, nothing moves; everything enabled | 137 to 199, once 310; 158 to 196 |
+| slow, nothing moves | 243, 462; 707, 308; 353, 328 |
+| slow, steering inside the region | 426, 240 |
+| slow, steering to other regions | 185, 216 |
+| slow, handoff for clients that ignore the header | 204, 217 |
+| **slow, all three** | 260, 192; 193, 258; 227, 180 |
+
+**Both targets are missed:** 110 ms, and 20 ms more with the slow node. The nodes used 24.4 cores, and with the generator and the kernel the host was full. Twelve idle nodes already use 3 cores.
+The first 200 s went to the compilers, and the first phase is omitted. With random routing the same host collapsed, to a p50 of 5 to 12 s. The node with its own cores then had a delay of 2 ms, so
+I take the host's CPU time for the cause, but did not record the generator's lateness. The stop signals themselves cost the slow node 0.09 core.
+
+A verified run on six nodes stopped one for 120 of every 160 ms, and killed the node to which it handed off, once with steering and once with random routing. All 53,900 acknowledged plans passed.
+
+## Relays
+
+A search over the reference delays gives the fewest peers to which an owner must send itself, if each other peer gets the entries through one of those, 3 ms later.
+
+| condition | Dallas | range of the regions |
+|---|---|---|
+| no commit and no watermark is later | 6 of 11 | 5 to 8 |
+| all stay within the slowest region's 85 ms | 3 | 1 to 5 |
+
+Sending is about 35 of a request's 185 µs on a small machine, so the first row saves the owner 9%. The relays pay as much, and each becomes a further node whose stall delays five regions.
+Steering moves all 185 µs, and needs no change to replication.
+
+## Wrong guesses
+
+- **The first controller raised a share while the other node had under half of the delay, and lowered it once that node had more.** In a model of two queues with 0.5 s of feedback latency, two nodes at 97% of their capacity swung between
+  0 and 27%. One error term for both directions, the node's delay over the target plus 1.5 times the other's, holds 9%. It also ended steering between equally starved nodes.
+- **When all twelve machines were overloaded, a third of the plans moved in circles,** because delays swing and a node that has shed its load looks idle. The group's delay is now the lower bound of each member's.
+- **One overloaded partition handed off the plans of the node's other partitions.** `LaggingNodeTest` found it. A node now hands off its own plan only if that partition has a queue.
+- Shares were rounded down, so 1% of the plans stayed with a node that was seconds behind, and set the p99.
+- A share that falls with the load is no proof of its use: a node that is slow by stalls steers 98% to its region and gains nothing by it.
+
+## A costly plan and the messages between shards
+
+The first worker decoded every batch, and the first deciding thread owned the sockets. So with several partitions, a long step delayed the requests and votes for all others: by its whole 100 ms in `ShardPacingTest`.
+On processes the effect was small, because steps are short: beside plans of 64 caps, forwarded reads had a p99 of 16 to 27 ms, and direct ones 10 to 28. The receiving thread now decodes a batch, and a node with several deciding threads has a thread for those sockets.
+
+## What remains
+
+- No node can pass on its entries. A machine that is too slow for those alone only stops serving clients.
+- The national corridor network gives one shard 8% of all plans, and a link to every other shard. Unawaited votes and pings take about 30 packets a second on each used link, in each direction.
+- gRPC and the Python client do not follow the header. Their plans move only by the handoff.
+- The nearest region is chosen by distance and delay, not by its own majority round trip: from Seattle, San Francisco gives 132 ms and Denver 123.

@@ -45,3 +45,7 @@ it is denied with `take_off_passed` once the route, with its passed part, has re
 **Limit.** An operator can still state a route that it will not fly, by any plan.
 
 **Tests.** `AmendmentClusterTest.flightOnTheGroundIsNotShiftedOrDivertedPastItsTakeOff` and `editedPlanCannotCopyAmendmentToBeDelayedInTheAir` failed before, and so did the two `lateFlight...` cases. `StatedProgressTest` and `TakeOffsTest` have each boundary.
+
+**Independent test.** A tester (a model) sent 13 sequences of delays, advances, releases and diversions for a flight that stayed on the ground, to three secure regions while a node was killed. No shift or release
+was cleared after its take-off had passed. Two diversions were, even with a freeze over the first take-off cell: one with `starts_in_air`, and one that restated only the rest of the route. Both are the limit above.
+The stored `starts_in_air` cannot deny them, because a new take-off in the current slot has it too.

@@ -92,4 +92,13 @@ The test now counts copies as extra work.
 
 ## The rate of a catch-up
 
-A first attempt on the rush was invalid, because other processes took the peers' cores. It showed about 70,000 plans/s.
+Three insecure nodes of b16ddf8f took 30,000 operations/s from `bench compare`. One had 4 cores of its own, and was stopped for 90 ms in every 100 ms, for 12 s. Each row is one run, whose answers were not checked.
+
+| workload | deciding threads | applied/s | serves again | their cores meanwhile | stolen cores of the machine |
+|---|---|---|---|---|---|
+| `rush` | 4 | 114,000 | 2.7 s | 1.0 | 0.1 |
+| `rush` | 2 | about 115,000 | 2.5 s | 1.1 | 0.8 |
+| `long-routes` | 4 | 102,000 | 4.4 s | 1.2 | 0.2 |
+
+The rush just meets the target of 112,000. We expected more threads to help, but they wait for entries: the rate starts near 50,000 and ends above 200,000, which suggests the pacing of the log's fetch. That was not examined.
+A first set of four runs was invalid, because other processes took the peers' cores. It showed 35,000 to 75,000 plans/s.

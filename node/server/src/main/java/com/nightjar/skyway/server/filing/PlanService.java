@@ -26,6 +26,7 @@ import com.nightjar.skyway.server.configuration.RetentionGuard;
 import com.nightjar.skyway.server.configuration.SalvageGuard;
 import com.nightjar.skyway.server.configuration.SuspensionCheck;
 import com.nightjar.skyway.server.read.StatusAnswer;
+import com.nightjar.skyway.server.request.Failures;
 import com.nightjar.skyway.server.request.RemovedPlans;
 import com.nightjar.skyway.server.request.ReplicaCalls;
 import com.nightjar.skyway.server.request.RequestContext;
@@ -193,7 +194,7 @@ public final class PlanService {
           if (!configurations.mayWithdrawAccess(
                   submission.operator(), submission.authorizedVersion())
               || configurations.isSuspended(submission.operator())) {
-            throw refusal;
+            return Failures.createFailedFuture(refusal);
           }
           context.caller().accessCheck().run();
           return flushAfter(

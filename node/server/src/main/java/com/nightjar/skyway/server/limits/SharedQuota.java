@@ -13,10 +13,17 @@ public final class SharedQuota {
   /** An account that holds less than this fraction of the limit may use the reserve. */
   private static final int SMALL_SHARE_DIVISOR = 128;
 
+  /** Up to this many accounts keep an empty share, because most of them return at once. */
+  private static final int MAX_RETAINED_SHARE_COUNT = 4096;
+
+  private static final class Share {
+    long amount;
+  }
+
   private final String description;
   private final long limit;
   private final long reserve;
-  private final Map<String, Long> amountByAccount = new HashMap<>();
+  private final Map<String, Share> shareByAccount = new HashMap<>();
   private long totalAmount;
 
   public SharedQuota(String description, long limit) {
@@ -55,18 +62,23 @@ public final class SharedQuota {
   }
 
   synchronized @Nullable Runnable tryReserveAmount(String account, long amount, long exemptAmount) {
-    long heldAmount = amountByAccount.getOrDefault(account, 0L) - exemptAmount;
+    Share known = shareByAccount.get(account);
+    long heldAmount = (known == null ? 0 : known.amount) - exemptAmount;
     long maxTotal = heldAmount < limit / SMALL_SHARE_DIVISOR ? limit : limit - reserve;
     if (totalAmount - exemptAmount + amount > maxTotal || heldAmount >= limit / 2) {
       return null;
     }
-    addAmount(account, amount);
-    return () -> addAmount(account, -amount);
+    Share share = known == null ? shareByAccount.computeIfAbsent(account, _ -> new Share()) : known;
+    share.amount += amount;
+    totalAmount += amount;
+    return () -> releaseAmount(account, share, amount);
   }
 
-  private synchronized void addAmount(String account, long amount) {
-    totalAmount += amount;
-    amountByAccount.merge(account, amount, Long::sum);
-    amountByAccount.remove(account, 0L);
+  private synchronized void releaseAmount(String account, Share share, long amount) {
+    share.amount -= amount;
+    totalAmount -= amount;
+    if (share.amount == 0 && shareByAccount.size() > MAX_RETAINED_SHARE_COUNT) {
+      shareByAccount.remove(account, share);
+    }
   }
 }

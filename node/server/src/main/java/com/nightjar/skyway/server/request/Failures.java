@@ -2,6 +2,7 @@ package com.nightjar.skyway.server.request;
 
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.RequestException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -10,7 +11,26 @@ import org.slf4j.LoggerFactory;
 public final class Failures {
   private static final Logger LOGGER = LoggerFactory.getLogger(Failures.class);
 
+  /** A dependent stage passes it on, and would wrap any other exception with a stack trace. */
+  private static final class StacklessCompletionException extends CompletionException {
+    private static final long serialVersionUID = 1;
+
+    StacklessCompletionException(RequestException cause) {
+      super(cause.getMessage(), cause);
+    }
+
+    @Override
+    public synchronized Throwable fillInStackTrace() {
+      return this;
+    }
+  }
+
   private Failures() {}
+
+  /** Returns a future that has failed with {@code error}, for refusals that come at a high rate. */
+  public static <T> CompletableFuture<T> createFailedFuture(RequestException error) {
+    return CompletableFuture.failedFuture(new StacklessCompletionException(error));
+  }
 
   /** Returns the failure to report. A defect is logged, and claims nothing about the outcome. */
   public static RequestException getRequestException(Throwable failure) {

@@ -128,9 +128,7 @@ public final class RemovedPlans {
       Function<RequestException, CompletableFuture<T>> recovery) {
     return call.exceptionallyCompose(failure -> {
       RequestException error = Failures.getRequestException(failure);
-      return error.getCode() == code
-          ? recovery.apply(error)
-          : CompletableFuture.failedFuture(error);
+      return error.getCode() == code ? recovery.apply(error) : Failures.createFailedFuture(error);
     });
   }
 }

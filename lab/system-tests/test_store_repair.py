@@ -1,6 +1,7 @@
 """Damaged stores on a majority of the nodes."""
 
 import os
+import shutil
 import time
 from pathlib import Path
 
@@ -50,6 +51,8 @@ def test_every_node_repairs_a_damaged_block(finder: str) -> None:
         damaged_names = cluster.names[:2] if finder == "start" else cluster.names
         if finder == "start":
             cluster.terminate_nodes(*damaged_names)
+            for name in damaged_names:
+                shutil.rmtree(get_store_file(cluster, name, "image"))
         for name, fraction in zip(damaged_names, (0.1, 0.5, 0.9), strict=False):
             flip_bit(get_store_file(cluster, name, "plans.blocks"), fraction)
 
@@ -80,3 +83,18 @@ def test_majority_with_damaged_descriptors_keeps_its_logs_and_recovers() -> None
         check_plans(cluster, history)
         for name in damaged_names:
             assert [path.name for path in cluster.get_data_directory(name).glob("corrupt-1/*")] == ["store"]
+
+
+@pytest.mark.known_bug("loading-nodes-repair-no-block")
+def test_nodes_that_start_together_repair_each_other() -> None:
+    with create_small_cluster(init_options=["--partitions=1"]) as cluster:
+        history = store_plans(cluster)
+        cluster.terminate_nodes(*cluster.names)
+        for name, fraction in zip(cluster.names, (0.1, 0.5, 0.9), strict=True):
+            shutil.rmtree(get_store_file(cluster, name, "image"))
+            flip_bit(get_store_file(cluster, name, "plans.blocks"), fraction)
+
+        cluster.launch_nodes(*cluster.names)
+
+        assert cluster.poll_until_healthy(timeout_seconds=45), cluster.read_health()
+        check_plans(cluster, history)

@@ -36,7 +36,7 @@ The load's three threads for each engine, and the arenas that they merged, are d
 
 ## Costs
 
-- A deciding thread packs and copies each record, which is about 5% of the samples of a copy. The store writes 210 more bytes for each live plan.
+- A deciding thread packs and copies each record, which is 5% of the engine's samples in the rush. The store writes 210 more bytes for each live plan.
 - At first the image went through the page cache. On separate virtual machines a new page costs 2 to 3 s a GiB, and the image was half of each checkpoint's new pages. With direct I/O a load needs the
   disk's bandwidth instead: 3.5 GB for 15 million plans.
 - A start no longer reads the live blocks, so the scrub finds their damage later. It still reads the last one, which reveals an unreadable file.

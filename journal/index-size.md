@@ -26,7 +26,7 @@ Each variant decided 1.2 million plans on one core together with the old build, 
 
 The three parts of A were not timed apart. They saved about 15, 15 and 19 bytes.
 
-**Kept:** the purge and the shorter runs, and counters from 192 words once a partition's arena has 384 MiB. A day's plans then pay almost no time, and a node whose memory matters
+**Kept:** the shorter runs; and, once a partition's arena has 384 MiB, the purge, which is 1.8% of the engine's samples, and counters from 192 words. A day's plans then pay almost no time, and a node whose memory matters
 gets most of the saving, because most buckets become large late. The default heap rose from 60% to 70% of the memory.
 
 ## What failed

@@ -27,8 +27,8 @@ final class Buckets {
   private static final int BASE_SMALL_SIZE = 96;
 
   /**
-   * From this size of the arena on, that limit is doubled. It saves a sixth of the memory for a
-   * twentieth more time. See journal/index-size.md.
+   * From this size of the arena on, that limit is doubled, and a full run is purged before it is
+   * sealed. That saves a fifth of the memory for 7% more time. See journal/index-size.md.
    */
   private static final long LARGE_ARENA_BYTES = 384 << 20;
 
@@ -299,12 +299,15 @@ final class Buckets {
 
   private void makeSpace(long[] rows, int row, int entrySize, int units) {
     int minCapacity = Runs.getSize(rows[row]) + entrySize;
-    int maxSize = units * BASE_SMALL_SIZE * (arena.getByteCount() < LARGE_ARENA_BYTES ? 1 : 2);
+    boolean savesMemory = arena.getByteCount() >= LARGE_ARENA_BYTES;
+    int maxSize = units * BASE_SMALL_SIZE * (savesMemory ? 2 : 1);
     if (!isLarge(rows, row) && minCapacity <= Math.min(maxSize, MAX_RUN_SIZE)) {
       moveRun(rows, row, getSmallCapacity(minCapacity));
       return;
     }
-    purgeRun(rows, row, getOpenRunIndex(rows, row));
+    if (savesMemory) {
+      purgeRun(rows, row, getOpenRunIndex(rows, row));
+    }
     if (!Runs.hasSpace(rows[row], entrySize)) {
       sealRun(rows, row);
     }

@@ -45,12 +45,12 @@ final class AppendBudget {
     isLimited = Double.isFinite(quorumCapacity);
     int count = 0;
     for (PeerLink link : peers.getLinks()) {
-      if (link.isReachableVoter(now)) {
+      if (isLimited
+          && link.isReachableVoter(now)
+          && MAX_CAPACITY_RATIO * link.backlog.getBytesPerMicro() >= quorumCapacity) {
         maxBacklogMicros = Math.max(maxBacklogMicros, link.backlog.getMicros());
-        if (isLimited && MAX_CAPACITY_RATIO * link.backlog.getBytesPerMicro() >= quorumCapacity) {
-          remainingBytes = Math.min(remainingBytes, link.backlog.getAppendBytes());
-          backlogsMicros[count++] = Math.max(1, link.backlog.getMicros());
-        }
+        remainingBytes = Math.min(remainingBytes, link.backlog.getAppendBytes());
+        backlogsMicros[count++] = Math.max(1, link.backlog.getMicros());
       }
     }
     // With packet loss, some link nearly always waits for a retransmission.
@@ -78,7 +78,10 @@ final class AppendBudget {
     return backlogMicros;
   }
 
-  /** Returns the longest backlog of any link to a reachable voter. */
+  /**
+   * Returns the longest backlog of the links that limit the appends. That of a minority does not
+   * count: it usually shows a slow recipient, to which no other member has a better link.
+   */
   long getMaxBacklogMicros() {
     return maxBacklogMicros;
   }

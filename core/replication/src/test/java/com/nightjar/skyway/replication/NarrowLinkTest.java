@@ -102,6 +102,23 @@ class NarrowLinkTest {
     assertThat(timer.group.countLimits()).isZero();
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"FIRST_DOWNLINK", "FIRST_LINK"})
+  void forwardsNothingBecauseOfOneNarrowRecipient(Bottleneck bottleneck) {
+    SimulatedGroup group = startLoadedGroup(5);
+    limitLinks(group, bottleneck, 200_000);
+    int narrowMember = bottleneck == Bottleneck.FIRST_LINK ? 1 : 0;
+
+    for (int step = 0; step < 100; step++) {
+      group.runFor(20_000);
+      assertThat(group.members)
+          .filteredOn(member -> member.index != narrowMember)
+          .allMatch(member ->
+              !member.replicator.hasLimitedLinks()
+                  && member.replicator.selectAppendingMember(true) == member.index);
+    }
+  }
+
   @Test
   void relaysPastOneNarrowLinkAfterEarlierCongestion() {
     SimulatedGroup group = startLoadedGroup(3);

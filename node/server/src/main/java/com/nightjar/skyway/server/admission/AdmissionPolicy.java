@@ -45,9 +45,6 @@ final class AdmissionPolicy {
   private long groupCongestionEndMicros;
   private long retryPeriodEndMicros;
 
-  /** Whether this overload has refused most requests, so that even first retries cost too much. */
-  private boolean isSevereOverload;
-
   private long refusalCount;
   private long intervalStartRefusalCount;
 
@@ -125,10 +122,6 @@ final class AdmissionPolicy {
           }
         });
     pacer.updateRate(hasSpareCapacity(usage, nowMicros), nodeController.getStartedRate());
-    isSevereOverload =
-        nodeController.isOverloaded()
-            && (isSevereOverload
-                || refusalCount - intervalStartRefusalCount > usage.arrivalCount / 2);
     intervalStartRefusalCount = refusalCount;
   }
 
@@ -220,10 +213,7 @@ final class AdmissionPolicy {
             : Refusal.SHARE_EXCEEDED;
     request.rejectRequest(refusal);
     if (retryDetector.detectEarlyRetry(
-            request, /* permitsFailover= */ refusal == Refusal.NODE_OVERLOADED)
-        || (isSevereOverload
-            && refusal == Refusal.SHARE_EXCEEDED
-            && retryDetector.ignoresRetryAfter(request.operator, nowMicros))) {
+        request, /* permitsFailover= */ refusal == Refusal.NODE_OVERLOADED)) {
       pacer.addRefusal(request);
       return null;
     }

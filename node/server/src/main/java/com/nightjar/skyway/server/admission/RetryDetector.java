@@ -1,8 +1,7 @@
 package com.nightjar.skyway.server.admission;
 
 /**
- * Recognizes the retries that did not wait for {@code Retry-After}, and the operators that send
- * them.
+ * Recognizes the retries that did not wait for {@code Retry-After}.
  *
  * <p>One that returns to this node has the fingerprint of a recent refusal. One that comes from
  * another region has no mark, but belongs to a <em>source</em>, an area of about 90,000 km², whose
@@ -17,15 +16,11 @@ final class RetryDetector {
   /** The refusals that any source may have beyond its share. */
   private static final double COUNT_TOLERANCE = 16;
 
-  /** An operator ignores {@code Retry-After} if more of its refused requests are early retries. */
-  private static final double MAX_EARLY_SHARE = 0.1;
-
-  /** Delayed refusals hide the early retries, so an operator stays marked for this long. */
-  private static final long MARK_TIMEOUT_MICROS = 10_000_000;
-
-  private static final double EARLY_SHARE_SMOOTHING_FACTOR = 0.02;
   private static final int FINGERPRINT_BITS = 18;
-  private static final int OPERATOR_BITS = 14;
+
+  /** With one, the retries of a long queue that is refused at once would evict each other. */
+  private static final int BUCKET_SIZE = 8;
+
   private static final int SOURCE_BITS = 10;
 
   /** The base cell and the first two digits of an H3 index. */
@@ -57,8 +52,6 @@ final class RetryDetector {
   /** In each element, a fingerprint and the time of its refusal in milliseconds. */
   private final long[] refusals = new long[1 << FINGERPRINT_BITS];
 
-  private final double[] earlyShares = new double[1 << OPERATOR_BITS];
-  private final long[] markEndMicros = new long[1 << OPERATOR_BITS];
   private final SourceCounts usualRequests = new SourceCounts(200_000);
   private final SourceCounts refusedRequests = new SourceCounts(10_000);
 
@@ -80,25 +73,15 @@ final class RetryDetector {
 
   /** Must be called once for each refused request. After a 503, a failover need not wait. */
   boolean detectEarlyRetry(QueuedRequest request, boolean permitsFailover) {
-    long refusal = refusals[getRefusalIndex(request)];
-    boolean isEarly =
+    long refusal = refusals[findRefusalIndex(request)];
+    return
         (int) (refusal >> Integer.SIZE) == (int) request.fingerprint
             ? (int) (request.arrivalMicros / 1_000) - (int) refusal < MIN_RETRY_MILLIS
             : !permitsFailover && exceedsUsualShare(request.source);
-    int index = computeIndex(request.operator.hashCode(), OPERATOR_BITS);
-    earlyShares[index] += EARLY_SHARE_SMOOTHING_FACTOR * ((isEarly ? 1 : 0) - earlyShares[index]);
-    if (isEarly && earlyShares[index] > MAX_EARLY_SHARE) {
-      markEndMicros[index] = request.arrivalMicros + MARK_TIMEOUT_MICROS;
-    }
-    return isEarly;
-  }
-
-  boolean ignoresRetryAfter(String operator, long nowMicros) {
-    return nowMicros < markEndMicros[computeIndex(operator.hashCode(), OPERATOR_BITS)];
   }
 
   void recordSentRefusal(QueuedRequest request, long nowMicros) {
-    refusals[getRefusalIndex(request)] =
+    refusals[findRefusalIndex(request)] =
         (request.fingerprint << Integer.SIZE) | Integer.toUnsignedLong((int) (nowMicros / 1_000));
   }
 
@@ -108,8 +91,17 @@ final class RetryDetector {
         > MAX_SHARE_FACTOR * usualRequests.counts[source] * refusedRequests.totalCount;
   }
 
-  private static int getRefusalIndex(QueuedRequest request) {
-    return (int) (request.fingerprint >>> (Long.SIZE - FINGERPRINT_BITS));
+  /** Returns the element of the request's bucket that has its fingerprint, or else the oldest. */
+  private int findRefusalIndex(QueuedRequest request) {
+    int start = (int) (request.fingerprint >>> (Long.SIZE - FINGERPRINT_BITS)) & -BUCKET_SIZE;
+    int oldest = start;
+    for (int index = start; index < start + BUCKET_SIZE; index++) {
+      if ((int) (refusals[index] >> Integer.SIZE) == (int) request.fingerprint) {
+        return index;
+      }
+      oldest = Integer.compareUnsigned((int) refusals[index], (int) refusals[oldest]) < 0 ? index : oldest;
+    }
+    return oldest;
   }
 
   private static int computeIndex(long key, int bitCount) {

@@ -43,6 +43,13 @@ final class SurgeTest {
                 operation -> isInSurge(operation.startMillis),
                 operation -> operation.attemptLatencyMillis))
         .isLessThan(300);
+    assertThat(
+            computePercentile(
+                all,
+                99,
+                operation -> operation.firstRefusalDelayMillis >= 0,
+                operation -> operation.firstRefusalDelayMillis))
+        .isLessThan(100);
     if (rule == RetryRule.NEVER || rule == RetryRule.AFTER_RETRY_AFTER) {
       assertThat(
               computePercentile(

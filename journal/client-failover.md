@@ -12,4 +12,7 @@ A request leaves early at most twice, because a large upload can block its conne
 so no node has to report its load. A failed node is used again only after a healthy probe. The [retry budget](client-multiplexing.md) is unchanged.
 
 With `bench overload --regions 5 --failed-regions 2 --rate 500` on three cores, in one verified run, a failed region's Java client had a p50 of 78 ms and a p99 of 1,088 ms over the 10 s of the failure.
-The other regions' p99 was 162 ms. With one of three regions at 1,000/s, the two p99 were 995 and 138 ms. It was not measured with twelve regions or in the rush, and the spreading is tested only by `EndpointSelectorTest`.
+The other regions' p99 was 162 ms. With one of three regions at 1,000/s, the two p99 were 995 and 138 ms.
+
+With twelve regions at 40,000/s on one 32-core machine, in single unverified runs, that client had a p99 of 913 ms while Dallas hung, and 1,032 ms while five regions did. The other regions' plans had 1,040 and 200 ms.
+That client sends only 100 plans a second, and the rest of a failed region's load does not move, so the spreading is still tested only by `EndpointSelectorTest`.

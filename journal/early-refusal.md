@@ -27,7 +27,7 @@ Only the first two rows are feedback loops, and only they were merged. The other
 | `FairQueue` | An operator's urgent requests are a flow of their own, with 16 times the weight. In an overload, a flow that has waited 10 ms is refused at arrival | With a strict priority, one operator's clearances could stop all flights |
 | `WriteSummary` | Urgency follows from what the body does | A header could be forged, and so could a text search, by a property in a GeoJSON route |
 | `RetryDetector` | A retry is early if this node refused the same bytes within a second, or if its area has four times its usual share here | With twelve regions, a client that goes to the next region returns only with its 13th attempt |
-| `RefusalPacer` | Delays early retries. Once most requests are refused, it delays all refusals of their operators | See the model below |
+| `RefusalPacer` | Delays early retries, and no first refusal | See the second round below |
 
 Sending fingerprints between regions would give proof in place of the area's share. It was not built: a retry arrives before the report.
 
@@ -44,8 +44,8 @@ At three times the capacity, refusing each excess plan once leaves (150 - 75) / 
 |---|---|---|---|---|
 | never retry | 97% | 188 ms | 58 ms | second 16 |
 | obey `Retry-After`, with backoff | 92% | 200 ms | 45 ms | 51 |
-| go to the next region at once; only their retries are delayed | 93% | 202 ms | 60 ms | 53 |
-| **the same; all their refusals are delayed** | 96% | 192 ms | 8 s | 51 |
+| **go to the next region at once; only their retries are delayed** | 93% | 202 ms | 60 ms | 53 |
+| the same; all their refusals are delayed (the first choice) | 96% | 192 ms | 8 s | 51 |
 
 No urgent request was refused. Their p99 was 207 to 261 ms, which misses the target of 150.
 
@@ -73,11 +73,41 @@ Twelve regions got 96,000/s for 10 s in place of a usual 12,000/s, at 2ddb522d, 
 
 A third run, and all three of the earlier design, gave no figures: the script timed out.
 
+## Second round
+
+An independent review (a model) of three checks that had been loosened:
+
+| check | finding |
+|---|---|
+| `SurgeTest`'s drain bound | It had assumed that only 90% is decided. The model meets the bound for 100%, which is restored. The test also had stopped checking the first refusal of clients that retry at once; it does again |
+| `delaysRefusalsBeyondTheirRate` | The old test was wrong for clients that never retry, whose refusals must be prompt. Its limit of 4,000 now applies to the repeated refusals of clients that retry at once |
+| `may_refuse` in the promise check | Three of its reasons are an immediate 400, and no deadline. Only `has_passed_deadline` now excuses a 503 |
+
+The restored test found a feedback loop. An overload that is no surge begins by refusing a queue of 2.5 s, here 129,000 requests. Their fingerprints evicted each other, so their retries were refused at once and evicted more: 413,651 repeated refusals.
+Buckets of eight fingerprints leave under 4,000. Refusing that queue gradually left 24,387, and raised the accepted p99 to 1.7 s.
+
+**Dummy amendments bought priority.** In the model, operators that attached a target and a cell at the present time to their flights got 94% of the capacity instead of half. `PriorityCheck` now reads the targets while requests are queued, and a false claim is charged to both of the operator's flows.
+`MessageContentTest` compares the classes of 15 requests in JSON and gRPC. They agreed, except that flights and amendments over gRPC had no area.
+
+Three regions refused nothing at 3,000 operations/s of the rush, also with one paused for 80 ms each second, nor at 2,000/s of `bookings`. One run with a short warm-up on three cores refused 521 attempts in its first 10 s.
+
+**The sockets' backlog as a signal failed again**. In a profile, reading and authenticating a request was about a third of the API's time for an accepted one, so I expected it to work with a floor of a quarter of the arrivals.
+Three secure regions on two pinned cores each got 108,000 operations/s for 8 s in place of 12,000. These are single unchecked runs, with at most 0.1 stolen cores; latency counts from the intended send for a first attempt.
+
+| signal | clients | decided/s | accepted, p50/p99 | first refusal, p50/p99 | normal after |
+|---|---|---|---|---|---|
+| **none** | retry at once | 46,700 | 1,594/2,801 | 2,202/2,418 | 16 s; the backlog needs about 14 |
+| sockets | retry at once | 7,800 | 200/2,206 | 804/10,081 | not in 26 s |
+| sockets, floor of a tenth | retry at once | 8,800 | 173/2,190 | 504/10,056 | not in 26 s |
+| sockets | never retry | 21,300 | 102/492 | 54/1,390 | 1 s |
+
+In the collapse each node refused 36,000 attempts a second with 1.2 cores, which suggests a saturated API thread and 28 µs for a delayed refusal: a backlog of 900,000 plans that each retry after 8 s sustains that rate. Twelve regions on two cores each at 140,000/s decided 39,800 a second with the signal, and had not recovered after 25 s.
+
 ## What remains
 
-- The targets of 300 ms for accepted plans and 100 ms for a first refusal are missed on real nodes. Urgent requests wait in the same sockets, unless they have their own connection.
-  Try the sockets' signal again when a refusal is cheaper.
+- The targets of 300 ms for accepted plans, 150 ms for urgent ones and 100 ms for a first refusal are missed on real nodes whose API threads saturate: requests wait about 2 s in the sockets and the client, urgent ones too unless they have their own connection.
+  In the model, urgent requests miss by the queue that builds before the first reaction.
 - Cancellations were urgent in the twelve-region runs, with a timeout of 1 s, which may explain their p99. They are now ordinary, which was not measured with twelve regions. A timeout of 250 ms refused urgent requests in the model.
 - A surge in one small area, or a failover during a general overload, looks like early retries, and its refusals are delayed.
-- Admission does not read a target, so any amendment whose route begins within 2 minutes counts as in the air.
+- A flight that was booked to begin now counts as in the air, whatever it is amended to.
 - A surge in a node's first 3 s of load is queued for 2.5 s. One operator's lasting excess is refused at arrival, but its accepted requests wait about 7 s.

@@ -45,10 +45,31 @@ Three secure regions at 3,000 operations/s, of which 2,800 are plans; the busies
 | 1.5 Mbit/s for 12 s | new, on 11 cores | 2,600 | 319/1,660, and 410 after 4 s | 0 | 2 s |
 | 4 Mbit/s for 8 s | new | 2,804 | 66/81 | 0 | at once |
 
+A second run at 1.5 Mbit/s, with later changes, decided 2,346 a second, and had a p99 of 106 at 4 Mbit/s. The first seconds are slow because admission queues for 2.5 s before it refuses.
+
+## Twelve regions
+
+[The performance page](../docs/performance.md#packet-loss-and-a-lagging-node) has three unchecked runs at 40,000 operations/s, from before the last change below. What they do not show:
+
+- The rush's demand moves, so phases differ by more than their fault. The busiest node sent 17 Mbit/s on each link before the cap of 15, and 14 after it; the phase with reordering had 27.
+- **Bursts miss by 2 to 13 ms.** A link learns the run length from its own first burst, which costs a round trip, and about a quarter of a 10 s phase's bursts are first ones. Sharing it between a node's links was rejected [before](datagram-links.md).
+- **Two faults outlasted their cause on that machine,** whose 32 cores also ran the generator and the emulator. After 8 s of `slow-node`, which followed the bursts, the nodes took 24 cores for 29,700 plans a second, and had not recovered after 12 s. The same followed 7 Mbit/s. Each plan then took 1.6 times its usual bytes.
+
+On twelve separate machines at 70,000/s, above their capacity, 35% of the plans were forwarded and 5% proposed twice, while starved nodes overflowed their sockets. The first version forwarded for a backlog on *any* link, which cannot help if the recipient is slow.
+It now forwards only while every majority includes a congested link. The counters do not tell how many of those plans a watermark lead had forwarded.
+
 ## A falling MTU
 
 The large packets were lost while small ones arrived, which the link took for congestion, so it fell to its lowest rate. The lost packets then went over TCP, where later datagrams overtook them, and so counted as lost again.
 Now a stall is detected in half the time, all packets follow the oversized ones until those are acknowledged, and a smaller probe's reply resets the rate. `PathValidatorTest.keepsItsRateWhenTheMtuFalls` requires at most 600 ms once, and no delay after 1.5 s.
+
+Three secure regions on three cores at 1,200 operations/s, in single runs, with the MTU lowered to 1,300 and 10 s later to 1,000:
+
+| build | 503 answers | highest p99 of a second | Mbit/s in all, from 11 |
+|---|---|---|---|
+| 3060d4cd | 2,798; 1,767 | 2,737; 1,613 | 14; 23 |
+| the above | 112; 103 | 1,056; 1,171 | 24; 42 |
+| **no repair packets over TCP, and the allowance outlasts the delay by 600 ms** | 0; 0 | 475; 599 | 16; 20 |
 
 ## Tests that changed
 

@@ -8,7 +8,10 @@ import com.nightjar.skyway.link.LinkState;
  * this order: the member forwards its plans, it stops appending, and it withholds entries.
  */
 final class LinkBacklog {
-  /** A member whose appends are limited by a longer backlog forwards its plans to peers that have none. */
+  /**
+   * A member whose appends are limited by a longer backlog forwards its plans to peers that have
+   * none.
+   */
   static final long FORWARD_MICROS = 30_000;
 
   static final long MAX_APPEND_MICROS = 200_000;

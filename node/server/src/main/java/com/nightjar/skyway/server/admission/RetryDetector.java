@@ -74,10 +74,9 @@ final class RetryDetector {
   /** Must be called once for each refused request. After a 503, a failover need not wait. */
   boolean detectEarlyRetry(QueuedRequest request, boolean permitsFailover) {
     long refusal = refusals[findRefusalIndex(request)];
-    return
-        (int) (refusal >> Integer.SIZE) == (int) request.fingerprint
-            ? (int) (request.arrivalMicros / 1_000) - (int) refusal < MIN_RETRY_MILLIS
-            : !permitsFailover && exceedsUsualShare(request.source);
+    return (int) (refusal >> Integer.SIZE) == (int) request.fingerprint
+        ? (int) (request.arrivalMicros / 1_000) - (int) refusal < MIN_RETRY_MILLIS
+        : !permitsFailover && exceedsUsualShare(request.source);
   }
 
   void recordSentRefusal(QueuedRequest request, long nowMicros) {
@@ -99,7 +98,10 @@ final class RetryDetector {
       if ((int) (refusals[index] >> Integer.SIZE) == (int) request.fingerprint) {
         return index;
       }
-      oldest = Integer.compareUnsigned((int) refusals[index], (int) refusals[oldest]) < 0 ? index : oldest;
+      oldest =
+          Integer.compareUnsigned((int) refusals[index], (int) refusals[oldest]) < 0
+              ? index
+              : oldest;
     }
     return oldest;
   }

@@ -139,7 +139,7 @@ final class SimulatedNetwork {
         && !(connectedMachines.contains(sender) && connectedMachines.contains(target));
   }
 
-  private long getDelayMicros(int firstRegion, int secondRegion) {
+  long getDelayMicros(int firstRegion, int secondRegion) {
     return delayRows.get(Math.max(firstRegion, secondRegion))[Math.min(firstRegion, secondRegion)];
   }
 }

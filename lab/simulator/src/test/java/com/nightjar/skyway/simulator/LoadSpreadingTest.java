@@ -14,7 +14,10 @@ import com.nightjar.skyway.replica.Acknowledgement;
 import com.nightjar.skyway.replica.Submission;
 import com.nightjar.skyway.replica.status.NodeLoads;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -24,15 +27,15 @@ final class LoadSpreadingTest {
 
   private static final long SLOW_STEP_MICROS = 200_000;
 
-  private final ScriptedCluster script = new ScriptedCluster(3, 2);
+  private ScriptedCluster script = new ScriptedCluster(3, 2);
   private final SimulatedNode slowNode = script.getNode(0, 0);
   private final SimulatedNode sibling = script.getNode(1, 0);
   private int planCount;
-  private boolean isSlow = true;
+  private final Set<SimulatedNode> slowNodes = new HashSet<>();
 
   @AfterEach
   void checkPromises() {
-    isSlow = false;
+    slowNodes.clear();
     script.checkPromises();
   }
 
@@ -79,7 +82,7 @@ final class LoadSpreadingTest {
     assertThat(getLoad(slowNode).steering().sumPercent()).isGreaterThan(90);
     assertThat(getLoad(slowNode).handoff().sumPercent()).isGreaterThan(90);
 
-    isSlow = false;
+    slowNodes.clear();
     sendPlans(sibling, 1_000, script.getCell(0));
 
     assertThat(getLoad(slowNode).steering()).isEqualTo(Steering.NONE);
@@ -107,6 +110,28 @@ final class LoadSpreadingTest {
   }
 
   @Test
+  void steersFirstToTheRegionWithTheEarliestVerdict() {
+    script = new ScriptedCluster(5, 1);
+    for (SimulatedNode node : script.cluster.getNodes()) {
+      slowDownNode(node);
+      for (int count = 0; count < 1_000 && getLoad(node).steering().shares().isEmpty(); count++) {
+        sendPlans(node, 1, script.getCell(0));
+      }
+      int target = getLoad(node).steering().shares().getFirst().node();
+      slowNodes.clear();
+      sendPlans(node, 1_200, script.getCell(0));
+
+      assertThat(computeVerdictMicros(node, target))
+          .isEqualTo(
+              IntStream.range(0, 5)
+                  .filter(region -> region != node.getIndex())
+                  .mapToLong(region -> computeVerdictMicros(node, region))
+                  .min()
+                  .orElseThrow());
+    }
+  }
+
+  @Test
   void ignoresOneStall() {
     sendPlans(slowNode, 100, script.getCell(0));
     slowNode.getProcess().listThreads().forEach(thread -> thread.stallFor(250_000));
@@ -125,15 +150,29 @@ final class LoadSpreadingTest {
         sendPlans(slowNode, 20, script.getCell(0));
 
     script.cluster.getNodes().get(target).crashNode();
-    isSlow = false;
+    slowNodes.clear();
 
     assertThat(exchanges).map(script::awaitStatus).containsOnly(Status.ADMITTED);
   }
 
+  /**
+   * Returns half of the latency in a cluster of five regions, if {@code region} stamps the plan.
+   */
+  private long computeVerdictMicros(SimulatedNode node, int region) {
+    SimulatedNetwork network = script.cluster.getNetwork();
+    return network.getDelayMicros(node.getIndex(), region)
+        + IntStream.range(0, 5)
+            .mapToLong(peer -> network.getDelayMicros(region, peer))
+            .sorted()
+            .toArray()[2];
+  }
+
   private void slowDownNode(SimulatedNode node) {
+    slowNodes.add(node);
     // The protocol and the disk thread come first.
     SimulatedThread thread = node.getProcess().listThreads().get(2);
-    thread.repeatTask(1_000, () -> thread.stallFor(isSlow ? SLOW_STEP_MICROS : 0));
+    thread.repeatTask(
+        1_000, () -> thread.stallFor(slowNodes.contains(node) ? SLOW_STEP_MICROS : 0));
   }
 
   private long findMaxLatencyMicros(List<History.Exchange<Submission, Acknowledgement>> exchanges) {

@@ -9,8 +9,10 @@ import com.nightjar.skyway.replica.message.PeerMessage;
 import com.nightjar.skyway.replica.peer.Outbox;
 import com.nightjar.skyway.replica.status.NodeLoads;
 import com.nightjar.skyway.replica.status.StatusRegistry;
+import com.nightjar.skyway.replication.ReplicationStatus;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Set;
@@ -28,7 +30,7 @@ public final class LoadSpreader {
   /** A report's age counts in updates, so that this node's own slowness does not outdate it. */
   private static final int MAX_REPORT_AGE = 7;
 
-  private static final int CANDIDATE_REGION_COUNT = 3;
+  private static final int CANDIDATE_REGION_COUNT = 4;
 
   /** The region's nodes are probed in turns, this many in each interval. */
   private static final int PROBED_SIBLING_COUNT = 2;
@@ -53,6 +55,7 @@ public final class LoadSpreader {
   /** The region's nodes send to those, for the clients that ignore the header. */
   private final ShareController handoffShares = new ShareController(25_000, 2, 100);
 
+  private final Topology topology;
   private final StatusRegistry registry;
   private final NodeLoads loads;
   private final Outbox outbox;
@@ -62,6 +65,9 @@ public final class LoadSpreader {
   private final Deque<Long> recentUpdateMicros = new ArrayDeque<>();
   private int siblingIndex;
 
+  /** Before a round of probes, the first share would go to any peer that has sent a message. */
+  private boolean hasProbedPeers;
+
   /** The recent peak of the delay that a majority of the shard group has. */
   private double groupDelayMicros;
 
@@ -69,7 +75,7 @@ public final class LoadSpreader {
     this.registry = registry;
     this.outbox = outbox;
     loads = registry.getLoads();
-    Topology topology = config.topology();
+    topology = config.topology();
     // Each node has another order, so that busy nodes prefer different siblings.
     siblings =
         IntStream.range(1, topology.getShardCount())
@@ -103,15 +109,22 @@ public final class LoadSpreader {
         Math.max(
             groupDelayMicros * GROUP_DELAY_DECAY,
             Math.min(MAX_GROUP_DELAY_MICROS, registry.getGroupDelayMicros()));
+    List<ReplicationStatus.StreamStatus> streams = registry.getReport().replication().streams();
+    List<Integer> fastestPeers =
+        nearestPeers.stream()
+            .filter(_ -> hasProbedPeers)
+            .sorted(Comparator.comparingLong(node -> estimateVerdictMicros(node, streams)))
+            .toList();
     Set<Integer> probedNodes = new TreeSet<>();
     for (ShareController controller : List.of(siblingShares, regionShares, handoffShares)) {
       controller.updateShares(
           activeDelayMicros,
-          controller.equals(siblingShares) ? siblings : nearestPeers,
+          controller.equals(siblingShares) ? siblings : fastestPeers,
           this::getDelayMicros);
       probedNodes.addAll(controller.listNodes());
     }
-    if (regionShares.needsCandidates(activeDelayMicros)) {
+    hasProbedPeers = regionShares.needsCandidates(activeDelayMicros);
+    if (hasProbedPeers) {
       probedNodes.addAll(nearestPeers);
     }
     if (siblingShares.needsCandidates(activeDelayMicros) && !siblings.isEmpty()) {
@@ -124,8 +137,26 @@ public final class LoadSpreader {
     List<Steering.Share> steeredShares = new ArrayList<>(regionShares.listShares(1));
     steeredShares.addAll(
         siblingShares.listShares(1 - regionShares.sumPercent() / MAX_STEERED_PERCENT));
+    long commitMicros =
+        streams.stream()
+            .mapToLong(ReplicationStatus.StreamStatus::minRoundTripMicros)
+            .sorted()
+            .skip(streams.size() / 2)
+            .findFirst()
+            .orElse(0);
     loads.publishOwnLoad(
-        delayMicros, new Steering(steeredShares), new Steering(handoffShares.listShares(1)));
+        delayMicros,
+        Math.clamp(commitMicros, 0, Integer.MAX_VALUE),
+        new Steering(steeredShares),
+        new Steering(handoffShares.listShares(1)));
+  }
+
+  /** The nearest region can be further from a majority than the next one is. */
+  private long estimateVerdictMicros(int node, List<ReplicationStatus.StreamStatus> streams) {
+    return !streams.isEmpty() && loads.findReport(node) instanceof NodeLoads.Received received
+        ? streams.get(topology.getRegion(node)).minRoundTripMicros()
+            + received.report().commitMicros()
+        : Long.MAX_VALUE;
   }
 
   private int getDelayMicros(int node) {

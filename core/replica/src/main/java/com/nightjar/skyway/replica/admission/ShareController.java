@@ -38,10 +38,20 @@ final class ShareController {
   /** Each further candidate costs packets, so one is added only beyond this share of the others. */
   private static final double PREFERRED_PERCENT = 30;
 
+  // A second increase after this many updates without one shows a recurring delay.
+  private static final int MIN_RECURRENCE_UPDATE_COUNT = 10;
+  private static final int MAX_RECURRENCE_UPDATE_COUNT = 150;
+
+  /** While a delay recurs, as with checkpoints, shares fall more slowly and last until the next. */
+  private static final double RECURRENCE_DECREASE_FACTOR = 0.2;
+
   private final int targetMicros;
   private final int maxNodeCount;
   private final int maxPercent;
   private final Map<Integer, Double> percentByNode = new TreeMap<>();
+  private long updateIndex;
+  private long increaseUpdateIndex = -MAX_RECURRENCE_UPDATE_COUNT;
+  private long recurrenceEndIndex;
 
   ShareController(int targetMicros, int maxNodeCount, int maxPercent) {
     this.targetMicros = targetMicros;
@@ -60,6 +70,7 @@ final class ShareController {
 
   /** Of equally suitable {@code candidates}, the first gets the increase. */
   void updateShares(int delayMicros, List<Integer> candidates, IntUnaryOperator getDelayMicros) {
+    updateIndex++;
     double totalPercent = sumPercent();
     percentByNode.keySet().removeIf(node -> getDelayMicros.applyAsInt(node) == UNKNOWN_DELAY);
     percentByNode.replaceAll((node, percent) -> {
@@ -77,8 +88,16 @@ final class ShareController {
         .filter(node -> percentByNode.size() < maxNodeCount || percentByNode.containsKey(node))
         .filter(node -> getStepPercent.applyAsDouble(node) > 0)
         .min(Comparator.comparingDouble(node -> rankNode(node, getDelayMicros.applyAsInt(node))))
-        .ifPresent(
-            node -> percentByNode.merge(node, getStepPercent.applyAsDouble(node), Double::sum));
+        .ifPresent(node -> increaseShare(node, getStepPercent.applyAsDouble(node)));
+  }
+
+  private void increaseShare(int node, double percent) {
+    percentByNode.merge(node, percent, Double::sum);
+    long gapCount = updateIndex - increaseUpdateIndex;
+    if (gapCount > MIN_RECURRENCE_UPDATE_COUNT && gapCount < MAX_RECURRENCE_UPDATE_COUNT) {
+      recurrenceEndIndex = updateIndex + MAX_RECURRENCE_UPDATE_COUNT;
+    }
+    increaseUpdateIndex = updateIndex;
   }
 
   /** Returns the change of the share of a candidate with {@code nodeDelayMicros}. */
@@ -89,10 +108,14 @@ final class ShareController {
     double scale = Math.max(MIN_KEPT_SCALE, 1 - totalPercent / 100);
     // The effect of a step shows only after half a second, so a busy candidate gets small ones.
     double reserve = Math.max(MIN_RESERVE_SCALE, 1 - (double) nodeDelayMicros / targetMicros);
+    double decreaseGain =
+        updateIndex < recurrenceEndIndex && nodeDelayMicros < targetMicros
+            ? DECREASE_GAIN * RECURRENCE_DECREASE_FACTOR
+            : DECREASE_GAIN;
     // Far above the target, an overshoot costs less than the delay does.
     return error > 0
         ? error * INCREASE_GAIN * reserve * Math.max(scale, reserve * error / 3)
-        : error * DECREASE_GAIN * Math.max(MIN_KEPT_SCALE, reserve) * scale;
+        : error * decreaseGain * Math.max(MIN_KEPT_SCALE, reserve) * scale;
   }
 
   /** Returns the shares, multiplied by {@code factor}. */

@@ -127,7 +127,8 @@ public final class Outbox {
   private ByteBuffer prependReport(byte[] messages) {
     NodeLoads.OwnLoad load = registry.getLoads().getOwnLoad();
     BinaryWriter report = new BinaryWriter(16);
-    new LoadReport(registry.isHealthy(), load.delayMicros(), load.handoff()).writeTo(report);
+    new LoadReport(registry.isHealthy(), load.delayMicros(), load.commitMicros(), load.handoff())
+        .writeTo(report);
     return ByteBuffer.allocate(report.getByteCount() + messages.length)
         .put(report.getBuffer(), 0, report.getByteCount())
         .put(messages)

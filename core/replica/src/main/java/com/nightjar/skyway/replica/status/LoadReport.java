@@ -9,12 +9,14 @@ import com.nightjar.skyway.model.Steering;
  *
  * @param isHealthy see {@link StatusRegistry#isHealthy}
  * @param delayMicros see {@link DelayMeter}
+ * @param commitMicros its round trip to a majority
  * @param handoff the nodes of its shard group that should stamp and vote in its place
  */
-public record LoadReport(boolean isHealthy, int delayMicros, Steering handoff) {
+public record LoadReport(boolean isHealthy, int delayMicros, int commitMicros, Steering handoff) {
   public static LoadReport readFrom(BinaryReader reader, int nodeCount) {
     return new LoadReport(
         reader.readBoolean(),
+        reader.readInt(),
         reader.readInt(),
         new Steering(
             reader.readList(element ->
@@ -25,6 +27,7 @@ public record LoadReport(boolean isHealthy, int delayMicros, Steering handoff) {
     writer
         .writeBoolean(isHealthy)
         .writeVarint(delayMicros)
+        .writeVarint(commitMicros)
         .writeList(
             handoff.shares(),
             (share, element) -> element.writeVarint(share.node()).writeVarint(share.percent()));

@@ -12,8 +12,9 @@ public final class NodeLoads {
   /**
    * What this node has measured and decided. {@code header} is empty or formats {@code steering}.
    */
-  public record OwnLoad(int delayMicros, Steering steering, String header, Steering handoff) {
-    public static final OwnLoad IDLE = new OwnLoad(0, Steering.NONE, "", Steering.NONE);
+  public record OwnLoad(
+      int delayMicros, int commitMicros, Steering steering, String header, Steering handoff) {
+    public static final OwnLoad IDLE = new OwnLoad(0, 0, Steering.NONE, "", Steering.NONE);
   }
 
   private final int ownNode;
@@ -30,8 +31,9 @@ public final class NodeLoads {
     return meter;
   }
 
-  public void publishOwnLoad(int delayMicros, Steering steering, Steering handoff) {
-    ownLoad = new OwnLoad(delayMicros, steering, steering.formatHeader(), handoff);
+  public void publishOwnLoad(
+      int delayMicros, int commitMicros, Steering steering, Steering handoff) {
+    ownLoad = new OwnLoad(delayMicros, commitMicros, steering, steering.formatHeader(), handoff);
   }
 
   public OwnLoad getOwnLoad() {

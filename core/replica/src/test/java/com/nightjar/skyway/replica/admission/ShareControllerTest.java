@@ -37,6 +37,20 @@ final class ShareControllerTest {
   }
 
   @Test
+  void keepsSharesBetweenRecurringDelaysButNotAfterTheFirst() {
+    assertThat(runBurstAndPause()).isZero();
+    assertThat(runBurstAndPause()).isGreaterThan(30);
+  }
+
+  /** Returns the share after a delay of 1 s, and 4 s without one. */
+  private double runBurstAndPause() {
+    for (int update = 0; update < 50; update++) {
+      controller.updateShares(update < 10 ? 16_000 : 500, List.of(1), _ -> 100);
+    }
+    return controller.sumPercent();
+  }
+
+  @Test
   void dropsSilentCandidateAtOnce() {
     controller.updateShares(50_000, List.of(1, 2), _ -> 100);
     assertThat(controller.listNodes()).containsExactly(1);

@@ -59,3 +59,20 @@ Commit b16ddf8f, seed 813, single runs, not verified. The generators' machines p
 ## Forty-eight machines of 2 cores
 
 **Question.** Forty-eight processes fill the 32-core machine at 20,000/s. Do four shards carry 80,000/s when each node has two cores of its own, and which node saturates first? It also rehearses the verification by slices.
+
+Commit 5911c493, seed 814, one cluster, consecutive single runs. The hosts were quieter, with 0.11 stolen cores on the mean machine, but one lost half of its two cores throughout. Every operation was answered.
+
+| operations/s | flush, ms | p50 | p99 | steered | mean cores: node; machine | busiest machine |
+|---|---|---|---|---|---|---|
+| 40,000 | 6 | 95 | 159 | 5% | 0.61; 1.03 | 1.49 |
+| 60,000 | 6 | 104 | 211 | 23% | 0.69; 1.11 | 1.55 |
+| 80,000 | 6 | 122 | 1,204 | 27% | 0.84; 1.31 | 1.68 |
+| 80,000, with client batches of 4 ms | 10 | 127 | 847 | 38% | 0.83; 1.26 | 1.62 |
+
+Such a machine is full when its guest shows about 1.6 cores, so the mean one was at 80% at 80,000/s. The tunnel took 0.45 cores, and a longer flush interval saved only 0.05, because most datagrams were already full.
+The machine with one core left served all the time, by passing on nearly all its requests.
+
+## 204 machines, and twelve under faults
+
+**Questions.** Do 17 shards hold 150,000/s for two minutes with no lagging node, which the run on 960 machines needs? Does the national network's shard saturate first, as its model says? Do twelve machines
+hold the rush for ten minutes, and through a power loss, five hanging regions, a rolling restart and an empty disk? One machine cannot hold those runs' plans in twelve replicas.

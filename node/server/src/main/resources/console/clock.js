@@ -10,8 +10,7 @@ export function getServiceMillis() {
 
 /** Returns the cluster's time. The answer's delay makes it early, and never late. */
 export async function synchronizeClock() {
-  const { replication } = await callApi("/v1/status");
-  const serviceMillis = Math.floor(replication.service_micros / 1000);
+  const serviceMillis = Date.parse((await callApi("/v1/recovery")).service_time);
   offsetMillis = serviceMillis - Date.now();
   return serviceMillis;
 }

@@ -114,10 +114,10 @@ final class ConsoleFixture {
         window.faults = { serviceShiftMicros: 0 };
         window.fetch = async (url, options) => {
           const response = await sendRequest(url, options);
-          if (url.startsWith("/v1/status")) {
-            const status = await response.json();
-            status.replication.service_micros += faults.serviceShiftMicros;
-            return Response.json(status);
+          if (url.startsWith("/v1/recovery")) {
+            const recovery = await response.json();
+            const millis = Date.parse(recovery.service_time) + faults.serviceShiftMicros / 1000;
+            return Response.json({ ...recovery, service_time: new Date(millis) });
           }
           if (url.startsWith("/v1/closures?")) {
             await faults.onAnswer?.();

@@ -39,7 +39,6 @@ record Target(String text, Route route, String path, Map<String, List<String>> p
           GET_AIRSPACE,
           GET_CLUSTER,
           GET_IDENTITY,
-          GET_STATUS,
           GET_RECOVERY ->
           true;
       default -> false;

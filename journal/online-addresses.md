@@ -47,3 +47,14 @@ The salvage still writes one backup of the whole history, and the restore still 
 | Helm chart | `helm lint`; installed into Kubernetes 1.34's API server, with the `restricted` policy as a warning | no pod ran |
 | dashboard | every query has a value in a Prometheus that scrapes three nodes | not loaded into Grafana |
 | backup timer | `systemd-analyze verify`; the script ran against a cluster, and its chain was restored; `promtool test` | systemd did not start it |
+
+## Independent test
+
+Three secure nodes, each with its own copy of the files, took 500 operations/s in two runs. No plan failed, and `verify` passed 113,404 and 91,729 plans. The steps:
+
+- **CA:** steps out of order and repeated; a key copied 3 s before its certificate; kills between the steps; a rotation during an upgrade. A node that had missed `finish` was refused with a clear message, and joined 4 s after it got its files.
+- **Moves:** with the earlier process paused, and running; back to the first address, from an outdated copy, while a peer was stopped; two in one edit; then a kill of all nodes, one with outdated files. Each earlier process exited, and did not start again.
+- **Upgrade:** `finalize` with an old, a killed and a paused node; `--abort` and a rollback; the old build on a finalized disk, and on an earlier copy of it. Each was refused or reported as undecided, as documented.
+
+The build of `.ci/build-previous-version` admits a plan with `aircraft_id`, because it parses the field but lacks the version that gates it. So it does not show what a real earlier release answers.
+Several shards, `restore --adopt`, the suspension and the deployment files were not tested.

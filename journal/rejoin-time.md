@@ -96,3 +96,33 @@ So the load costs 6.4 µs a plan, and 15 million plans need 24 s of four cores f
 | Copying the store as files | Not built. It would replace the copy's 12 µs a plan by the load's 6.4. |
 
 No method has over 8% of the load's profile. A stored image of the index remains the only known way to 20 s.
+
+## With the index image
+
+The [image](index-image.md) made the load four times cheaper. One node with 10.8 million rows, on three cores, loaded in 29 s without it, and in 16.6, 14.3 and 14.2 s with it. Its load threads then used 14 to 16 s of CPU, and the compilers more.
+
+What remains is the JVM. A start needs 20 to 30 s of CPU whatever its plans: C1 compiles 12,000 methods, C2 3,000 or more, and until then a plan costs twice as much. The next table has single runs of one of three secure nodes,
+killed on two cores at 15,000 operations/s, with 0.2 to 2 million plans. At most 1.3 s were stolen, but other processes took up to a quarter of those cores.
+
+| variant | served after, s | then |
+|---|---|---|
+| default | 19.0, 33.6 | p99 70 to 400 ms |
+| no warm-up | 15.8 | a backlog that grew to 4.8 s in 6 s |
+| `-AOTReplayTraining`, with and without a warm-up | 37.4; 16.5 | up to 1.2 s; 3.6 s |
+
+| tried on two cores | result |
+|---|---|
+| C2 at the normal priority until the node serves | I suspected a priority inversion, as C2 got 0.15 cores of a saturated catch-up. But it spends the time on the API's methods: an empty disk had 223 MB after 30 s, instead of 262. |
+| no feedback from C2's queue | 227 MB, and C1 took 6.9 s instead of 5.1 |
+| **shorter packets in the cipher's warm-up** | That thread took 0.4 s alone, but 3 to 4 s in a rejoin, where it ran until the starved C2 reached the cipher. Now about 1 s. |
+| **that warm-up first, before C2 loses its priority** | At 1,500/s the node served after 10.7, 11.0 and 15.3 s, against 11.4, 12.1 and 15.5. |
+
+### An empty disk
+
+A copy is bound by the receiver's CPU: 6.5 µs a plan in the engine and 2 in the store, and about 24 in all on a separate virtual machine with its tunnel. The profile is flat.
+
+| option | assessment |
+|---|---|
+| four deciding threads on four cores | Adopted for other reasons. 2.6 million plans took 31.7 s and 3.2 million, with two threads, 39.0: no gain while the compilers run. |
+| stage a copy's entries like a load's | Not built. It saves an estimated 2 µs a plan, and stalls the partition for seconds at the end. |
+| copy the stores' files | Not built. It needs about 2.5 µs a plan, but 440 bytes instead of 170, so 90 s need 1 Gbit/s, and a second round for the plans that arrive meanwhile. It would pay for a long history. |

@@ -152,6 +152,30 @@ def test_refusal_after_a_lost_answer_leaves_the_outcome_unknown(skyway):
             assert len(client.find_plans("acme", "order")) == 1
 
 
+@pytest.mark.parametrize("is_resending", [False, True])
+def test_only_a_resending_client_marks_its_flights_as_resent(skyway, is_resending):
+    paths = []
+
+    class RecordingHandler(QuietHandler):
+        def do_POST(self):
+            paths.append(self.path)
+            self.rfile.read(int(self.headers["Content-Length"]))
+            self.send_response(403)
+            self.end_headers()
+
+    plan = create_flight("order", get_slot_start(3600))
+    with run_http_server(RecordingHandler) as url, skyway.SkywayClient([url], is_resending=is_resending) as client:
+        for file_flight in (
+            lambda: client.submit_plan(plan),
+            lambda: client.amend_plan("id", {}),
+            lambda: client.submit_flight({"plan": plan}, 60),
+            lambda: client.submit_flights([{"plan": plan}]),
+        ):
+            with pytest.raises(skyway.SkywayError, match="^forbidden"):
+                file_flight()
+    assert ["resent=true" in path for path in paths] == [is_resending] * 4
+
+
 def test_token_is_never_sent_without_tls(skyway):
     with pytest.raises(ValueError, match="https://"):
         skyway.SkywayClient(["http://127.0.0.1:1"], token="secret")

@@ -24,6 +24,7 @@ class SkywayClient:
 
     `endpoints` are URLs of nodes, nearest first. A `token` that is a function is called for each attempt.
     `timeout_seconds` limits a call with all its attempts. Every failed call raises a SkywayError.
+    `is_resending` marks flights as filed before a salvage, so that they may enter damaged zones.
     """
 
     def __init__(
@@ -34,10 +35,12 @@ class SkywayClient:
         ca_file: str | os.PathLike[str] | None = None,
         timeout_seconds: float = 30,
         attempt_timeout_seconds: float = 5,
+        is_resending: bool = False,
     ) -> None:
         schemes = ("https://",) if token else ("https://", "http://")
         if not endpoints or not all(endpoint.startswith(schemes) for endpoint in endpoints):
             raise ValueError(f"endpoints is {endpoints!r}, expected a list of URLs with {' or '.join(schemes)}")
+        self._resent_parameters: Parameters = {"resent": "true"} if is_resending else {}
         self._sender = RequestSender(
             httpx.Client(verify=ssl.create_default_context(cafile=ca_file)),
             [endpoint.rstrip("/") for endpoint in endpoints],
@@ -86,7 +89,7 @@ class SkywayClient:
         self, flights: Sequence[schema.FlightRequest], max_delay_seconds: int | None = None
     ) -> list[schema.FlightAnswer | SkywayError]:
         """Files up to 256 flights, and returns what `submit_flight` would return or raise for each."""
-        parameters = self._create_wait_parameters(max_delay_seconds)
+        parameters = self._create_filing_parameters(max_delay_seconds)
         answer = self._send_request("/v1/flights/batch", parameters, {"flights": list(flights)}, is_write=True)
         for result in answer["results"]:
             self.advance_session(result.get("verdict", {}).get("session", ""))
@@ -150,15 +153,15 @@ class SkywayClient:
         request = Request(path, parameters, None if body is None else encode_body(body), is_write)
         return self._sender.send_request(request, self._sender.create_deadline()).answer
 
-    def _create_wait_parameters(self, max_delay_seconds: int | None) -> Parameters:
+    def _create_filing_parameters(self, max_delay_seconds: int | None) -> Parameters:
         """The node acknowledges within an attempt's timeout, even if the verdict is late."""
         if max_delay_seconds is None:
-            return {"wait_ms": int(self._sender.attempt_timeout_seconds * 500)}
-        return {"max_delay_seconds": max_delay_seconds}
+            return {**self._resent_parameters, "wait_ms": int(self._sender.attempt_timeout_seconds * 500)}
+        return {**self._resent_parameters, "max_delay_seconds": max_delay_seconds}
 
     def _submit_request(self, path: str, body: object, max_delay_seconds: int | None = None) -> Any:
         """Resends a pending plan. It is saved, so a later failure leaves it pending."""
-        request = Request(path, self._create_wait_parameters(max_delay_seconds), encode_body(body), True)
+        request = Request(path, self._create_filing_parameters(max_delay_seconds), encode_body(body), True)
         deadline = self._sender.create_deadline()
         answer = self._sender.send_request(request, deadline).answer
         while True:

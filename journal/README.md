@@ -32,6 +32,7 @@ The two `recovery-model-*.patch` files are separate changes to the C++ model of 
 | | [idle-polling](idle-polling.md) | Why do nodes fall behind on machines with idle cores? |
 | | [shard-map](shard-map.md) | How are zones divided between shards? |
 | | [load-spreading](load-spreading.md) | How does load follow capacity? |
+| | [measured-load](measured-load.md) | How does the shard map follow the measured load? |
 | | [shard-packets](shard-packets.md) | What do packets cost on machines with two cores? |
 | Engine | [conflict-index](conflict-index.md) | How are millions of live flights indexed? |
 | | [guard-and-residue](guard-and-residue.md) | When is a plan indexed, and how does the residue wait? |

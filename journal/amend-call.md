@@ -81,3 +81,13 @@ a history takes 9 s. All runs had three secure regions, HTTP/2, a partition, a f
 The checker reports all 53 planted errors in the third history; 11 concern amendments and large plans. The first history passed because the checker followed the manual of that
 time. Requests by hand found [the gap of a diversion](bug-diversion-frees-present-route.md) and [the late shift](bug-stale-amendment-frees-cleared-flight.md), and today's checker
 reports both rules as broken in that history. The load has no coordinates, exits or gRPC.
+
+A tester (a model) repeated this at ebb83fe45 with new seeds and two shards, looking for a gap, a second booking or lost airspace. Neither run had a violation.
+
+| faults | admitted and excluded amendments |
+|---|---|
+| two shard outages, kills of a minority, a majority and all, random pauses | 430, 306 |
+| a partition, erased and old disks, a shard outage, random link failures | 275, 260 |
+
+Its reading of the tests found two that the rules for [stated progress](bug-amendment-trusts-stated-progress.md) had weakened. `AmendmentModelTest` accepted the refusal of any advance, release or diversion, and its outage case no longer
+shifted a flight with a passed route. It now derives each permitted refusal from the version, and has that shift again. `AmendmentClusterTest` and `AlternativeSearchTest` were as strict as at fd3020e6.

@@ -86,6 +86,17 @@ regions and the generator shared three cores at 1,000 operations a second, on a 
 Every operation was answered, and the median stayed at 50 to 51 ms. The slow seconds differed between runs with one seed, and a profile of pair 4 showed no single hot method. Without `--days`, this rate books
 only 15 minutes, so every large plan overlaps most flights of its metro, and 18% of the plans were excluded instead of 2%.
 
+Twelve secure regions on 32 cores then took both workloads in turn at 40,000/s, for 11 s each after 4 s of warm-up (09309e8b4, heaps of 6 GiB). `verify` passed all 4.0 million requests, and every operation was answered.
+
+| pair | `local-rush`: p50, p99, p99.9; cores | `large-plans` | stolen cores |
+|---|---|---|---|
+| 1 | 87, 261, 320; 16.3 | 83, 98, 105; 16.5 | 2.9, with the generator 153 ms late; 0.1 |
+| 2 | 82, 94, 102; 15.7 | 83, 161, 448; 15.4 | 0; 0 |
+| 3 | 82, 146, 433; 14.1 | 83, 170, 456; 14.8 | 0; 0 |
+
+**The goal is still not shown.** The only two undisturbed runs differ by 3%, and the medians by 10%. Each of the last three runs, of either workload, had verdicts of about 0.5 s without stolen time.
+They began at about 2.5 million stored plans, and I did not trace them. The small heap is one suspect.
+
 ## The outside checker's false alarm
 
 The outside checker reported `needless_exclusion` on this profile. It knows only cells of the full resolution, and takes an H3 parent for one more cell, which no flight reserves. So it does not see

@@ -25,6 +25,17 @@ The Java generators derive them from the plan's index, so existing seeds draw th
 200 simulator seeds passed. So did a promise check of three secure regions through a stop, a partition and the kill of a majority, with 221 exclusions by freezes.
 Permits also held after a full restart, and on a node that returned with an empty disk.
 
+A tester (a model) then used three secure regions of two shards, from the manual. It found no wrong answer.
+
+| promise | check |
+|---|---|
+| Permits and bound emergencies | A freeze across both shards, for three operators and one whose name has an exempt one's hash code; after a revocation, a kill of all nodes and an erased disk |
+| A revocation | It sent `closure`, denied the clearance, and excluded a shift |
+| Privacy | Three other tokens made up to 46 calls each, with explanations, certificates, orders and inquiries. No answer, and no other operator's feed, had another's permit, aircraft or contact |
+| A sync keeps permits, and every zone closed | Two nodes completed 89 syncs of three files during eight grants and revocations, while one of them was killed. Seven invalid files changed nothing |
+
+The Python client could not mark a flight as `resent` after a salvage; it now has `is_resending`. gRPC and the console were not tested.
+
 ## Limits
 
 - A closure's id is a hash of its content. An operator who knows the other fields can test a guess of the whole list.

@@ -62,7 +62,10 @@ Now the sample comes from the whole file with its real regions. It is divided in
 The costs were refitted to twelve machines of 4 cores at 40,000 and 70,000/s: 60 µs for a request, 12 for an append and 18 for an entry. Those machines differed by 30%, so these are rough slopes.
 The packet's 65 µs is the [marginal cost](shard-packets.md) measured earlier. The vote's 5 µs and a node's base of 0.3 core are guesses.
 
-**All figures here are modelled**, with the new costs, at 80,000, 250,000 and 500,000 operations/s. Seed 1 gave a sample of 200,000 operations and, in another run, the 600,000 that judge it. The same seed tuned the search.
+A later regression over 175 node-runs on 48 machines of two cores, each with under 0.25 stolen core, gave 59 µs for a request with its append, and 22 for an entry with its votes.
+The model's 72 and 18 to 28 are within that fit's error of 0.19 core, so I kept them. Its intercept of 0.73 core includes the packets.
+
+**All other figures here are modelled**, with the new costs, at 80,000, 250,000 and 500,000 operations/s. Seed 1 gave a sample of 200,000 operations and, in another run, the 600,000 that judge it. The same seed tuned the search.
 Each generator process has a peak of its own, so there are two workloads. Each cell is the busiest node's cores in its busiest period, and the percentage that crosses.
 
 | generators | search | 4 shards | 17 | 80 |

@@ -190,3 +190,11 @@ def test_node_that_missed_an_added_corridor_does_not_refuse_a_resent_plan_finall
         time.sleep(0.5)
         cluster.signal_nodes(signal.SIGCONT, NODE_C)
         assert future.result().status != 400, future.result()
+
+
+def test_rebalance_keeps_the_partitions_of_each_shard():
+    with Cluster(region_count=1, shard_count=2, init_options=["--partitions=2"]) as cluster:
+        for index in range(20):
+            cluster.submit_plan(create_flight("flight", get_slot_start(3600 + 60 * index)))
+        cluster.run_command("layout", "change", "--rebalance")
+        assert cluster.require_answer("/v1/cluster")["shard_map"]["partition_shards"] == [0, 0, 1, 1]

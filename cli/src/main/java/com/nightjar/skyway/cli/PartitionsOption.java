@@ -9,7 +9,7 @@ public final class PartitionsOption {
       names = "--partitions",
       paramLabel = "N",
       description =
-          "The most partitions of each shard, from 1 to 16. Each can use one deciding thread. Default: 4 with one shard, and 1 with several.")
+          "The most partitions of each shard, from 1 to 16. Each can use one deciding thread. Default: 4 with one shard, and 1 with several; a rebalance of several keeps their count.")
   private @Nullable Integer partitionsPerShard;
 
   /** Returns null for the default. */

@@ -140,8 +140,11 @@ final class ChangeRequest {
         "Balancing the shards by a sample of %d plans from %d of %d nodes.%n",
         balancer.countSampledPlans(), load.usageByNode().size(), current.topology().nodes().size());
     Calibration calibration = load.computeCalibration(current.shardMap(), current.airspace());
-    ShardMap map =
-        balancer.createShardMap(topology, partitions.getPartitionsPerShard(), calibration);
+    Integer partitionCount = partitions.getPartitionsPerShard();
+    if (partitionCount == null && keepsShards) {
+      partitionCount = current.shardMap().getPartitionCount() / topology.getShardCount();
+    }
+    ShardMap map = balancer.createShardMap(topology, partitionCount, calibration);
     if (topology.getShardCount() > 1) {
       LayoutReport.printLoads(
           balancer.estimateLoad(current.topology(), current.shardMap(), calibration),

@@ -1,5 +1,7 @@
 package com.nightjar.skyway.server.admission;
 
+import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.PlanSize;
 import com.nightjar.skyway.replica.NodeLoad;
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the {@link AdmissionPolicy} for all API threads. It is thread-safe. */
 public final class AdmissionGate implements AutoCloseable {
+  static final boolean READ = Boolean.getBoolean("read");
   private static final long POLL_INTERVAL_MICROS = 1_000;
   private static final long MAX_QUEUED_BYTES = 512L << 20;
   private static final int HEAP_DIVISOR = 24;
@@ -67,9 +70,9 @@ public final class AdmissionGate implements AutoCloseable {
   }
 
   /** Starts the thread that measures the load and starts the queued requests. */
-  public synchronized void startControl(Supplier<NodeLoad> loadProbe) {
+  public synchronized void startControl(LongSupplier readDelayProbe, LongFunction<NodeLoad> loadProbe) {
     controlThread =
-        Thread.ofPlatform().name("admission").daemon().start(() -> runControl(loadProbe));
+        Thread.ofPlatform().name("admission").daemon().start(() -> runControl(readDelayProbe, loadProbe));
   }
 
   /** Adopts the operators' request rates, if {@code configuration} is new. */
@@ -165,11 +168,13 @@ public final class AdmissionGate implements AutoCloseable {
     policy.refuseAllRequests();
   }
 
-  private void runControl(Supplier<NodeLoad> loadProbe) {
+  private void runControl(LongSupplier readDelayProbe, LongFunction<NodeLoad> loadProbe) {
     long measurementMicros = getNowMicros() + Usage.INTERVAL_MICROS;
     while (true) {
 
-      NodeLoad load = getNowMicros() >= measurementMicros ? loadProbe.get() : null;
+      boolean isDue = getNowMicros() >= measurementMicros;
+      long readDelayMicros = isDue && READ ? readDelayProbe.getAsLong() : 0;
+      NodeLoad load = isDue ? loadProbe.apply(Math.min(readDelayMicros, 20_000)) : null;
       long sleepMicros;
       synchronized (this) {
         if (isClosed) {
@@ -178,6 +183,7 @@ public final class AdmissionGate implements AutoCloseable {
         long nowMicros = getNowMicros();
         if (load != null) {
           linkBacklogMicros = load.linkBacklogMicros();
+          policy.readDelayMicros = readDelayMicros;
           policy.recordLoad(load, nowMicros);
           measurementMicros = nowMicros + Usage.INTERVAL_MICROS;
         }

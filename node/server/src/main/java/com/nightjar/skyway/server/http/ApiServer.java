@@ -45,6 +45,7 @@ public final class ApiServer implements AutoCloseable {
   private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(10);
 
   private final ApiServices services;
+  private final ReadBacklogMeter readBacklog = new ReadBacklogMeter();
   private final ApiEventLoops eventLoops;
 
   /**
@@ -152,7 +153,7 @@ public final class ApiServer implements AutoCloseable {
     ThreadCountController threads = new ThreadCountController(eventLoops.executorCount());
     services
         .admission()
-        .startControl(() -> {
+        .startControl(readBacklog::takeDelayMicros, readDelayMicros -> {
           NodeLoad load = probe.measureLoad();
           // A batch of verdicts ends the interval early, which aligns the polls with the
           // protocol's.
@@ -162,7 +163,7 @@ public final class ApiServer implements AutoCloseable {
                       services.replica().getStatus().replication().pollIntervals().commitMicros())
                   * 5
                   / 4);
-          return services.replica().measureLoad(load);
+          return services.replica().measureLoad(new NodeLoad(Math.max(load.delayMicros(), readDelayMicros), 0, load.utilization()));
         });
   }
 
@@ -182,7 +183,7 @@ public final class ApiServer implements AutoCloseable {
                     services,
                     new Router(
                         services, registry, eventLoops.getHttpLimit(), new RequestLog(logger)),
-                    openChannels))
+                    openChannels, readBacklog))
             .bind(services.config().listenHost(), node.apiPort())
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {

@@ -1,7 +1,5 @@
 package com.nightjar.skyway.server.admission;
 
-import java.util.function.LongFunction;
-import java.util.function.LongSupplier;
 import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.PlanSize;
 import com.nightjar.skyway.replica.NodeLoad;
@@ -23,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the {@link AdmissionPolicy} for all API threads. It is thread-safe. */
 public final class AdmissionGate implements AutoCloseable {
-  static final boolean READ = Boolean.getBoolean("read");
   private static final long POLL_INTERVAL_MICROS = 1_000;
   private static final long MAX_QUEUED_BYTES = 512L << 20;
   private static final int HEAP_DIVISOR = 24;
@@ -70,9 +67,9 @@ public final class AdmissionGate implements AutoCloseable {
   }
 
   /** Starts the thread that measures the load and starts the queued requests. */
-  public synchronized void startControl(LongSupplier readDelayProbe, LongFunction<NodeLoad> loadProbe) {
+  public synchronized void startControl(Supplier<NodeLoad> loadProbe) {
     controlThread =
-        Thread.ofPlatform().name("admission").daemon().start(() -> runControl(readDelayProbe, loadProbe));
+        Thread.ofPlatform().name("admission").daemon().start(() -> runControl(loadProbe));
   }
 
   /** Adopts the operators' request rates, if {@code configuration} is new. */
@@ -168,13 +165,11 @@ public final class AdmissionGate implements AutoCloseable {
     policy.refuseAllRequests();
   }
 
-  private void runControl(LongSupplier readDelayProbe, LongFunction<NodeLoad> loadProbe) {
+  private void runControl(Supplier<NodeLoad> loadProbe) {
     long measurementMicros = getNowMicros() + Usage.INTERVAL_MICROS;
     while (true) {
 
-      boolean isDue = getNowMicros() >= measurementMicros;
-      long readDelayMicros = isDue && READ ? readDelayProbe.getAsLong() : 0;
-      NodeLoad load = isDue ? loadProbe.apply(Math.min(readDelayMicros, 20_000)) : null;
+      NodeLoad load = getNowMicros() >= measurementMicros ? loadProbe.get() : null;
       long sleepMicros;
       synchronized (this) {
         if (isClosed) {
@@ -183,7 +178,6 @@ public final class AdmissionGate implements AutoCloseable {
         long nowMicros = getNowMicros();
         if (load != null) {
           linkBacklogMicros = load.linkBacklogMicros();
-          policy.readDelayMicros = readDelayMicros;
           policy.recordLoad(load, nowMicros);
           measurementMicros = nowMicros + Usage.INTERVAL_MICROS;
         }

@@ -45,11 +45,6 @@ final class AdmissionPolicy {
   private long groupCongestionEndMicros;
   private long retryPeriodEndMicros;
 
-  long readDelayMicros;
-  static final double SHARE = Integer.getInteger("share", 75) / 100.0;
-  static final boolean TRACE = Boolean.getBoolean("trace");
-  double refusedShare;
-  int traceCount, ta, ts, tr;
   private long refusalCount;
   private long intervalStartRefusalCount;
 
@@ -168,16 +163,9 @@ final class AdmissionPolicy {
         usage.arrivalCount - usage.maxOperatorArrivalCount, usage.elapsedSeconds);
     boolean isSurge = surgeDetector.isSurge() || nowMicros < retryPeriodEndMicros;
     long allowanceMicros = isSurge ? 0 : OWN_DELAY_ALLOWANCE_MICROS;
-    refusedShare += 0.25 * (Math.min(1, (refusalCount - intervalStartRefusalCount) / (usage.arrivalCount + 1.0)) - refusedShare);
-    long inputMicros = refusedShare > SHARE ? 0 : Math.min(100_000, readDelayMicros - allowanceMicros / 4);
-    ta += usage.arrivalCount; ts += (int) usage.startedCost; tr += (int) (refusalCount - intervalStartRefusalCount);
-    if (TRACE && ++traceCount % 10 == 0) {
-      System.out.println("TR " + System.currentTimeMillis() % 1000000 + " arr " + 4 * ta + " st " + 4 * ts + " ref " + 4 * tr + " rate " + (int) Math.min(99999, nodeController.getRate()) + " own " + load.delayMicros() / 1000 + " grp " + load.groupDelayMicros() / 1000 + " read " + readDelayMicros / 1000 + " held " + pacer.getDelayedCount() + " q " + queue.getQueuedBytes() / 2000 + (isSurge ? " S" : "") + (nodeController.isOverloaded() ? " O" : ""));
-      ta = ts = tr = 0;
-    }
     nodeController.updateRate(
         usage,
-        Math.max(inputMicros, Math.max(load.delayMicros() - allowanceMicros, load.groupDelayMicros())),
+        Math.max(load.delayMicros() - allowanceMicros, load.groupDelayMicros()),
         load.utilization(),
         isSurge);
     long lastingDelayMicros =

@@ -45,7 +45,6 @@ public final class ApiServer implements AutoCloseable {
   private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(10);
 
   private final ApiServices services;
-  private final ReadBacklogMeter readBacklog = new ReadBacklogMeter();
   private final ApiEventLoops eventLoops;
 
   /**
@@ -153,7 +152,7 @@ public final class ApiServer implements AutoCloseable {
     ThreadCountController threads = new ThreadCountController(eventLoops.executorCount());
     services
         .admission()
-        .startControl(readBacklog::takeDelayMicros, readDelayMicros -> {
+        .startControl(() -> {
           NodeLoad load = probe.measureLoad();
           // A batch of verdicts ends the interval early, which aligns the polls with the
           // protocol's.
@@ -163,7 +162,7 @@ public final class ApiServer implements AutoCloseable {
                       services.replica().getStatus().replication().pollIntervals().commitMicros())
                   * 5
                   / 4);
-          return services.replica().measureLoad(new NodeLoad(Math.max(load.delayMicros(), readDelayMicros), 0, load.utilization()));
+          return services.replica().measureLoad(load);
         });
   }
 
@@ -183,7 +182,7 @@ public final class ApiServer implements AutoCloseable {
                     services,
                     new Router(
                         services, registry, eventLoops.getHttpLimit(), new RequestLog(logger)),
-                    openChannels, readBacklog))
+                    openChannels))
             .bind(services.config().listenHost(), node.apiPort())
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {

@@ -43,14 +43,12 @@ final class ConnectionInitializer extends ChannelInitializer<Channel> {
   private final Router router;
   private final @Nullable SslContext sslContext;
   private final ChannelGroup openChannels;
-  private final ReadBacklogMeter readBacklog;
 
-  ConnectionInitializer(ApiServices services, Router router, ChannelGroup openChannels, ReadBacklogMeter readBacklog)
+  ConnectionInitializer(ApiServices services, Router router, ChannelGroup openChannels)
       throws SSLException {
     this.openChannels = openChannels;
     this.services = services;
     this.router = router;
-    this.readBacklog = readBacklog;
     ApiSecurity security = services.config().security();
     sslContext =
         security == null
@@ -62,7 +60,6 @@ final class ConnectionInitializer extends ChannelInitializer<Channel> {
   @Override
   protected void initChannel(Channel channel) {
     openChannels.add(channel);
-    channel.pipeline().addLast(readBacklog.createHandler());
     if (sslContext != null) {
       channel
           .pipeline()

@@ -34,6 +34,7 @@ final class FairQueue {
   /** The headers and stream state of a request that waits. */
   private static final int REQUEST_OVERHEAD_BYTES = 1_000;
 
+  private static final double COST_DECAY_FACTOR = 0.99;
   private static final int IDLE_INTERVAL_COUNT = 400;
 
   private static final class Account {
@@ -65,6 +66,7 @@ final class FairQueue {
     final double weight;
     long queuedBytes;
     double finishTag;
+    double maxRecentCost;
 
     // Since the flow was last empty, or a quota changed.
     long backlogStartMicros;
@@ -207,8 +209,9 @@ final class FairQueue {
   /** Charges a submission that started as an urgent one to both of its operator's flows in full. */
   void revokePriority(String operator) {
     Account account = getAccount(operator);
-    advanceFlow(account.urgentSubmissions, URGENT_WEIGHT - 1);
-    advanceFlow(account.submissions, 1);
+    double cost = account.urgentSubmissions.maxRecentCost;
+    advanceFlow(account.urgentSubmissions, (URGENT_WEIGHT - 1) * cost);
+    advanceFlow(account.submissions, cost);
   }
 
   /** Adds to the size of a submission that has started. */
@@ -364,7 +367,9 @@ final class FairQueue {
     chargeNode(flow.account, cost);
     flow.account.limits.chargeCost(cost, rates.operatorRate());
     flow.account.limits.startParsing(byteCount);
-    advanceFlow(flow, isSubmission ? Math.max(cost, chargeLinks(byteCount)) : cost);
+    double shareCost = isSubmission ? Math.max(cost, chargeLinks(byteCount)) : cost;
+    flow.maxRecentCost = Math.max(shareCost, COST_DECAY_FACTOR * flow.maxRecentCost);
+    advanceFlow(flow, shareCost);
   }
 
   private void advanceFlow(Flow flow, double cost) {

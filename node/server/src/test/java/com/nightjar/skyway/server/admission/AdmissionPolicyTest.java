@@ -116,19 +116,20 @@ final class AdmissionPolicyTest {
         .isBetween(100L, 4_000L);
   }
 
-  @Test
-  void givesDummyAmendmentsNoMoreThanTheOrdinaryShare() {
+  @ParameterizedTest
+  @CsvSource({"1, 2000", "4, 14000"})
+  void givesDummyAmendmentsNoMoreThanTheOrdinaryShare(int cost, int byteCount) {
     runLoad(
         8_000,
         _ -> {
           for (int index = 0; index < 40; index++) {
-            sendRequest("honest" + index, 1);
-            sendRequest(DUMMY_PREFIX + index, 1);
+            sendRequest("honest" + index, cost, byteCount);
+            sendRequest(DUMMY_PREFIX + index, cost, byteCount);
             sendRequest(
                 DUMMY_PREFIX + index,
-                1,
+                cost,
                 new TestContent(
-                    UNIT_COST_BYTES, /* isSubmission= */ true, /* isUrgent= */ true, 0, index));
+                    byteCount, /* isSubmission= */ true, /* isUrgent= */ true, 0, index));
           }
         });
 

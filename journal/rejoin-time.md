@@ -126,3 +126,9 @@ A copy is bound by the receiver's CPU: 6.5 µs a plan in the engine and 2 in the
 | four deciding threads on four cores | Adopted for other reasons. 2.6 million plans took 31.7 s and 3.2 million, with two threads, 39.0: no gain while the compilers run. |
 | stage a copy's entries like a load's | Not built. It saves an estimated 2 µs a plan, and stalls the partition for seconds at the end. |
 | copy the stores' files | Not built. It needs about 2.5 µs a plan, but 440 bytes instead of 170, so 90 s need 1 Gbit/s, and a second round for the plans that arrive meanwhile. It would pay for a long history. |
+
+### Five nodes at once
+
+On twelve separate machines at 40,000/s (7c2df70c), a single restart with 5 to 6 million plans served in 13 to 20 s. After five regions had hung for 15 s and were killed, Dallas needed 37 s, of which 5 were its load.
+Its partitions first stalled for 3 s, and it saw no voting majority within 5 s. So it opened its API after 12 s, instead of keeping it closed, and answered a quarter of the nation's requests with 503 in cold code, while the count of its answering peers swung between 1 and 12.
+Keeping the ports closed while any peer votes is the next thing to try. It was not, because the count was already low before they opened, and a node that needs an attestation would be unreachable for longer.

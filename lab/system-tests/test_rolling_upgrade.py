@@ -115,6 +115,9 @@ def test_upgrade_rollback_and_finalization_fail_no_plan(kills_nodes: bool, airsp
         restart_nodes_in_turn(cluster, CURRENT_LAUNCHER, cluster.names)
         assert read_versions(cluster, "pinned") == {old_version}
         assert f"{old_version}, supports {new_version}" in cluster.run_command("cluster", "status").stdout
+        new_plan = create_flight("new", cluster.get_time() + 86_400) | {"aircraft_id": "N123"}
+        assert cluster.send_request("/v1/plans/check", new_plan).status == 400
+        assert cluster.send_request("/v1/plans", new_plan).status == 400
 
         if kills_nodes:
             interrupt_finalization(cluster, new_version)
@@ -127,6 +130,7 @@ def test_upgrade_rollback_and_finalization_fail_no_plan(kills_nodes: bool, airsp
         assert cluster.run_command("cluster", "finalize", check=False).exit_code == 0
         assert poll_until(lambda: read_versions(cluster, "active") == {new_version}, 5)
         check_messages_and_digests(cluster)
+        cluster.require_answer("/v1/plans/check", new_plan)
 
         for name in (old_disk_node, empty_disk_node):
             cluster.terminate_nodes(name)
@@ -230,6 +234,9 @@ def test_finalization_waits_for_an_isolated_node_and_reaches_every_shard() -> No
         assert f" {version}" in cluster.run_command("cluster", "finalize").stdout
 
         assert poll_until(lambda: read_versions(cluster, "active") == {version}, 5)
+        flight = create_flight("new", cluster.get_time() + 3600) | {"aircraft_id": "N123"}
+        plan_id = cluster.submit_plan(flight)["id"]
+        assert cluster.read_plan(plan_id, node=isolated_name)["plan"]["aircraft_id"] == "N123"
         check_messages_and_digests(cluster)
 
 

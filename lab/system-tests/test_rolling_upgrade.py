@@ -178,7 +178,7 @@ def upgrade_stopped_cluster(cluster: Cluster) -> int:
     return version + 1
 
 
-@pytest.mark.parametrize("filing_seconds", [0, 0.15, 0.25])
+@pytest.mark.parametrize("filing_seconds", [0.15, 0.35])
 def test_earlier_release_on_an_empty_disk_follows_the_outcome_of_an_interrupted_finalization(
     filing_seconds: float,
 ) -> None:

@@ -40,6 +40,20 @@ Each run upgraded, rolled back, upgraded, finalized, and then returned an old an
 | 200/s on 3 cores; all nodes killed once pinned, and the old binary tried on each | 32,000 | 0 | 13 s | 15 s | passed |
 | the same, with datagram links | 32,000 | 0 | 17 s | 19 s | passed |
 
+### With cluster version 5
+
+An independent tester (a model) used the real change: permits and aircraft ids. Its commit's parent could not be the earlier build, because unreleased wire formats had changed since, so that build was 246ac94c2 with the commit reverted.
+
+| run | result |
+|---|---|
+| forward, back, forward and finalize at 2,000/s, three regions, 11 cores | 260,000 operations, none without an answer; p99 76 ms, slowest 214 ms; `verify` passed |
+| the same at 200/s, with all nodes killed once pinned | none without an answer; `verify` passed |
+| two shards, an isolated node, and a kill of the command after the pins | refused without a pin; then finalized in both shards |
+| the earlier build on an empty disk, between the pins and the commit | it exits if the change commits, and serves if an abort wins. Both occurred |
+| a corridor's extension on two shards, with a killed command, two dead nodes and an empty disk | every closure and flight in the added cells got the right verdict |
+
+The only defect was the output of `finalize`, which named the configuration's version. CI builds its earlier version from the tree, without the last constant. That build can still decode the new fields, so it tests the mechanism and not the old decoder.
+
 ## What failed
 
 - In the first run the transport still sent a constant version in its preamble. Upgrades, rollbacks and the finalization passed, because their connections were older. The first node that restarted afterwards

@@ -44,6 +44,7 @@ The salvage still writes one backup of the whole history, and the restore still 
 
 | file | checked with | not checked |
 |---|---|---|
+| Containerfile | built by Buildah 1.28 in a chroot; as its user, a node served and stopped on SIGTERM | its default base image: Debian 12 with Temurin 25 replaced it. No container runtime ran it |
 | Helm chart | `helm lint`; installed into Kubernetes 1.34's API server, with the `restricted` policy as a warning | no pod ran |
 | dashboard | every query has a value in a Prometheus that scrapes three nodes | not loaded into Grafana |
 | backup timer | `systemd-analyze verify`; the script ran against a cluster, and its chain was restored; `promtool test` | systemd did not start it |

@@ -18,7 +18,7 @@ following within the wall clocks, suspecting a slow clock, withholding a hand-ba
 
 - **The cap extrapolates, and the floor does not.** The model capped at the floor plus 500 ms. A link with a queue of 600 ms, or a pause, would then hold back correct clocks, and lag checks would need a second clock.
   The cap is now the majority's extrapolated clock plus 250 ms, and keeps running without a majority, so one clock serves stamps and lag checks. Only the floor feeds back into clocks, so only it must not extrapolate.
-- **Another shard's floor is followed whole or not at all.** Following up to the budget would hold a correct shard 5 minutes ahead for as long as the other is a day ahead, and end no wait.
+- **Another shard's floor is followed whole or not at all.** Following up to a bound would hold a correct shard minutes ahead for as long as the other is a day ahead, and end no wait.
 - **The lag still comes from the uncapped clock.** From the capped one, two voters could keep different lags, and `coversAllAttempts` assumes that they do not.
 - **A start takes the floor from the log only within 15 minutes.** A part of a crossing plan is appended at the other shard's position, whatever that is.
 - **No `--time` for `attest` and `bootstrap`.** `confirm-time` already carries an operator's time, and a waiting member now uses it to select one of the wall clocks.
@@ -49,7 +49,18 @@ The scripted test on two shards then got 429: overload control took the watermar
 
 A seed replays only at its commit, so these are scripts of the traced causes. Seeds 7100128, 96015948, 96016384 and 96017970 were never traced; each reported a position lead.
 
+| random seeds | commit | result |
+|---|---|---|
+| about 1,280 from 47000001 | dbdd65618 | 8 had no progress, and none broke a promise |
+| 1,000 from 47100001 | 246ac94c2 | all passed |
+
+Five of those eight were layout changes; in the two that were traced, a successor's clock led its predecessor's, which 44ad58f2c addresses. In 47000324 and 47000999 a shard refused to follow a floor that its remaining budget did not cover, so the bound is now 10 minutes, whatever the budget.
+In 47001043 wrong clocks kept two shards 894 s apart. Following that far would refuse most flights in a correct shard, so it stays a limit, and the progress check corrects the clocks in that case alone. 20,000 seeds need about 15 CPU hours, and were not run.
+
+On real nodes, a bare majority with log writes of 2, 4 and 8 s decided 100 of 100 plans each, with `wait_ms` of 25 s.
+
 ## Cost and limits
 
 A frame has 16 more bytes. After a majority was ahead, flights that end within the lead get 503 in every shard, and no longer only in that one.
-Shards that are further apart than the budget, as after a first start with wrong clocks, still wait for each other.
+With slow disks in another shard than the command's, a node that also lags can accept a suspended operator's plan for up to 20 s after the suspension.
+Shards that are over 10 minutes apart, as after a first start with wrong clocks, still wait for each other.

@@ -76,3 +76,7 @@ The machine with one core left served all the time, by passing on nearly all its
 
 **Questions.** Do 17 shards hold 150,000/s for two minutes with no lagging node, which the run on 960 machines needs? Does the national network's shard saturate first, as its model says? Do twelve machines
 hold the rush for ten minutes, and through a power loss, five hanging regions, a rolling restart and an empty disk? One machine cannot hold those runs' plans in twelve replicas.
+
+### A second run on the 204 machines
+
+**Question.** The national network's shard fell behind at 150,000/s, and took the others with it. Is that zone the only limit? `local-rush` lacks it, and is the workload of 0.3.0's figures and of the targets.

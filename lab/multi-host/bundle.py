@@ -32,6 +32,8 @@ class RunDirectory:
     def __init__(self, directory):
         settings = json.loads((directory / "run.json").read_text())
         self.cluster_directory = directory / "cluster"
+        self.cluster_id = json.loads((self.cluster_directory / "cluster.json").read_text())["cluster_id"]
+        self.profile = settings["profile"]
         self.seed = settings["seed"]
         self.generator_hosts = settings["generator_hosts"]
         self.token = settings["monitor_token"]

@@ -2,6 +2,7 @@
 
 import datetime
 import json
+import math
 import os
 import subprocess
 import time
@@ -17,9 +18,9 @@ RAMP_SECONDS = 8
 HEALTH_TIMEOUT_SECONDS = 10
 MAJORITY_COUNT = 7
 
-# Each load books two days of its own, within the limit of 30 days.
-BOOKING_HOURS = 48
-BOOKING_PERIOD_COUNT = 14
+# A workload's departures spread over 15 hours for this many operations. See Country.getHorizonSeconds.
+OPERATIONS_PER_HOUR = 2_400_000 / 15
+FLIGHT_HOURS = 4
 
 
 def wait_for_nodes(run):
@@ -51,15 +52,23 @@ def agree_on_start_time(host, options):
     return start_time
 
 
+def reserve_booking_hours(host, options):
+    """Returns the first hour after the bookings of the cluster's earlier loads, which would exclude this load's."""
+    file = host.result_directory / f"booked-hours-{host.run.cluster_id}"
+    offset_hours = int(file.read_text()) if file.exists() else 0
+    operation_count = options.rate * (options.warm_up_seconds + options.seconds)
+    file.write_text(str(offset_hours + math.ceil(operation_count / OPERATIONS_PER_HOUR) + FLIGHT_HOURS))
+    return offset_hours
+
+
 def run_generator(host, part, start_time, options, bench_options):
     name = f"{options.number}-{part}"
     summary_file = host.result_directory / f"summary-{name}.tmp"
     arguments = [
         *("bench", "run", "--cluster", host.run.cluster_directory, "--http2", "--threads", 1),
         *("--ramp-seconds", RAMP_SECONDS),
-        *("--seed", host.run.seed, "--run", options.number, "--rate", options.rate),
+        *("--profile", host.run.profile, "--seed", host.run.seed, "--run", options.number, "--rate", options.rate),
         *("--seconds", options.warm_up_seconds + options.seconds, "--warm-up-seconds", options.warm_up_seconds),
-        *("--offset-hours", options.number % BOOKING_PERIOD_COUNT * BOOKING_HOURS),
         *("--part", f"{part}/{len(host.run.generator_hosts)}"),
         *("--start-at", datetime.datetime.fromtimestamp(start_time, datetime.UTC).isoformat()),
         *("--history", host.result_directory / f"history-{name}", "--summary", summary_file, *bench_options),
@@ -102,6 +111,7 @@ def run_load(host, options, bench_options):
     """Sends the rush once the nodes are healthy. Other options go to `skyway bench run`."""
     start_time = agree_on_start_time(host, options)
     measurement_time = start_time + RAMP_SECONDS + options.warm_up_seconds
+    bench_options = [*bench_options, "--offset-hours", reserve_booking_hours(host, options)]
     parts = [part for part, name in enumerate(host.run.generator_hosts) if name == host.name]
     with ThreadPoolExecutor(len(parts) + 1) as executor:
         generators = [executor.submit(run_generator, host, part, start_time, options, bench_options) for part in parts]

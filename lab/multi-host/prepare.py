@@ -44,7 +44,10 @@ def create_cluster(options, init_options):
     skyway = options.build / "bin/skyway"
     cluster_directory = options.output / "cluster"
     with tempfile.TemporaryDirectory() as directory:
-        sample_options = ["--rate", 40_000, "--seconds", 5, "--seed", options.seed, "--output", directory]
+        sample_options = [
+            *("--rate", 40_000, "--seconds", 5, "--profile", options.profile),
+            *("--seed", options.seed, "--output", directory),
+        ]
         sample_options += ["--parts", len(options.generators)]
         if start_lab_command(options.build, ["bench", "generate", *sample_options]).wait() != 0:
             raise SystemExit("bench generate failed")
@@ -58,7 +61,12 @@ def create_cluster(options, init_options):
     shutil.copy(MATRIX_FILE, cluster_directory)
     command = [skyway, "token", "--cluster", cluster_directory, "--operator", "monitor", "--scope", "monitor"]
     token = subprocess.check_output([*command, "--hours", "24"], text=True).strip()
-    settings = {"seed": options.seed, "generator_hosts": options.generators, "monitor_token": token}
+    settings = {
+        "profile": options.profile,
+        "seed": options.seed,
+        "generator_hosts": options.generators,
+        "monitor_token": token,
+    }
     (options.output / "run.json").write_text(json.dumps(settings))
 
 
@@ -73,6 +81,7 @@ def main():
     cluster.add_argument("--output", type=Path, required=True, help="a new directory")
     cluster.add_argument("--nodes", nargs="+", required=True, metavar="HOST", help="12 for each shard")
     cluster.add_argument("--generators", nargs="+", required=True, metavar="HOST", help="one for each process")
+    cluster.add_argument("--profile", default="rush", help="the workload, as for `bench generate`")
     cluster.add_argument("--seed", type=int, default=1, help="the seed of the workload")
     cluster.set_defaults(handler=create_cluster)
     options, other_options = parser.parse_known_args()

@@ -404,7 +404,8 @@ final class AttemptScheduler {
     if (attempt.hasSibling
         && directory.listUndecidedAttempts(attempt.plan.id()).stream()
             .anyMatch(sibling -> sibling.position < attempt.position)) {
-      attempt.path = attempt.isInadmissible ? attempt.path : Evidence.Path.RESIDUE;
+      // It gets a verdict only if the lower attempts are void, so its guard still holds then.
+      attempt.path = attempt.path == Evidence.Path.CERTIFIED ? Evidence.Path.GUARDED : attempt.path;
       return;
     }
     Verdict vote = attempt.getVote();

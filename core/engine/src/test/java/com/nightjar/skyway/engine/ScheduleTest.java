@@ -150,6 +150,20 @@ class ScheduleTest {
   }
 
   @Test
+  void keepsCertificateOfAttemptThatWaitedOnlyForVoidAttemptOfItsPlan() {
+    ScriptedShard single = new ScriptedShard(4);
+    Plan plan = createFlight("flight", 4, CELL);
+    Attempt first = single.addPlan(1, plan);
+    single.submitPlan(2, plan);
+
+    single.voidAttempt(first);
+
+    Evidence evidence = single.findPlanById(first.getPlan().id()).evidence();
+    assertThat(evidence.path()).isEqualTo(Evidence.Path.GUARDED);
+    assertThat(evidence.worstCaseUnits()).isEqualTo(4);
+  }
+
+  @Test
   void keepsCountingFirstAttemptWhenSecondIsInadmissible() {
     Plan plan = createFlight("flight", 4, CELL);
     Attempt first = shard.addPlan(1, plan);

@@ -1,4 +1,8 @@
 package com.nightjar.skyway.checker;
+import java.util.stream.Stream;
+import java.util.Objects;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Conflict;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -27,6 +31,7 @@ final class SlicedVerificationTest {
   private static final int PART_COUNT = 5;
   private static final int SLICE_COUNT = 7;
   private static final int CHANGES_PER_STATUS = 4;
+  private static final int CONFLICT_CHANGE_COUNT = 18;
   private static final Evidence EVIDENCE = new Evidence(Evidence.Path.RESIDUE, 0, 0);
 
   @ParameterizedTest
@@ -34,15 +39,7 @@ final class SlicedVerificationTest {
   void findsExactlyTheChangedListings(Profile profile) {
     GeneratedWorkload workload = new GeneratedWorkload(new WorkloadConfig(profile, 500, 3, 1));
     Airspace airspace = new Airspace(workload.getAirspace());
-    SerialRule rule = new SerialRule(airspace);
-    List<DecidedPlan> plans = new ArrayList<>();
-    workload
-        .streamPlans(0)
-        .map(plan -> PlanCodec.encodePlan(plan, airspace))
-        .forEach(plan -> {
-          long position = plans.size() + 1;
-          plans.add(new DecidedPlan(plan, position, rule.applyPlan(plan, position), EVIDENCE));
-        });
+    List<DecidedPlan> plans = decidePlans(workload, airspace);
     assertVerification(airspace, plans, true);
 
     Random random = new Random(1);
@@ -63,23 +60,95 @@ final class SlicedVerificationTest {
     }
   }
 
+  /** One slice is the whole serial rule, so it tells which of these changes are violations. */
+  @ParameterizedTest
+  @EnumSource(names = {"CONFLICTS", "DENSE_CONFLICTS", "MIXED", "INCIDENT"})
+  void findsChangedConflictsAndCertificatesAsOneSliceDoes(Profile profile) {
+    GeneratedWorkload workload = new GeneratedWorkload(new WorkloadConfig(profile, 300, 3, 2));
+    Airspace airspace = new Airspace(workload.getAirspace());
+    List<DecidedPlan> plans = decidePlans(workload, airspace);
+    List<DecidedPlan> excludedPlans =
+        plans.stream().filter(plan -> plan.verdict().conflict() != null).toList();
+    Random random = new Random(2);
+    int violationCount = 0;
+    for (int count = 0; count < CONFLICT_CHANGE_COUNT; count++) {
+      DecidedPlan excluded = excludedPlans.get(random.nextInt(excludedPlans.size()));
+      DecidedPlan other = plans.get(random.nextInt(plans.size()));
+      DecidedPlan plan = changePlan(count % 6, excluded, other);
+      List<DecidedPlan> changed = new ArrayList<>(plans.subList(0, (int) plan.position() - 1));
+      changed.add(plan);
+
+      boolean isCorrect = verifySlices(airspace, changed, 1).getViolations().isEmpty();
+
+      assertThat(verifySlices(airspace, changed, SLICE_COUNT).getViolations().isEmpty())
+          .as("slices, change %d", count)
+          .isEqualTo(isCorrect);
+      assertThat(verifyParts(airspace, changed).stream().allMatch(part -> part.getViolations().isEmpty()))
+          .as("parts, change %d", count)
+          .isEqualTo(isCorrect);
+      violationCount += isCorrect ? 0 : 1;
+    }
+    assertThat(violationCount).isGreaterThan(CONFLICT_CHANGE_COUNT / 2);
+  }
+
+  private static DecidedPlan changePlan(int kind, DecidedPlan excluded, DecidedPlan other) {
+    Conflict conflict = Objects.requireNonNull(excluded.verdict().conflict());
+    List<PlanId> core = conflict.core();
+    return switch (kind) {
+      case 0 -> new DecidedPlan(other.plan(), other.position(), excluded.verdict(), EVIDENCE);
+      case 1 -> changeConflict(excluded, conflict, conflict.slot() + 1000, core);
+      case 2 -> changeConflict(excluded, conflict, conflict.slot() - 1, core);
+      case 3 -> changeConflict(excluded, conflict, conflict.slot(), core.stream().skip(1).toList());
+      case 4 -> changeConflict(excluded, conflict, conflict.slot(), Stream.concat(core.stream(), Stream.of(other.getId())).toList());
+      default -> new DecidedPlan(other.plan(), other.position(), other.verdict(), new Evidence(Evidence.Path.CERTIFIED, other.position() - 1, 0));
+    };
+  }
+
+  private static DecidedPlan changeConflict(DecidedPlan plan, Conflict old, long slot, List<PlanId> core) {
+    Conflict conflict = new Conflict(old.rule(), slot, old.cell(), old.layer(), old.networkIndex(), old.target(), core);
+    return new DecidedPlan(plan.plan(), plan.position(), Verdict.createExcluded(conflict), EVIDENCE);
+  }
+
+  private static List<DecidedPlan> decidePlans(GeneratedWorkload workload, Airspace airspace) {
+    SerialRule rule = new SerialRule(airspace);
+    List<DecidedPlan> plans = new ArrayList<>();
+    workload
+        .streamPlans(0)
+        .map(plan -> PlanCodec.encodePlan(plan, airspace))
+        .forEach(plan -> {
+          long position = plans.size() + 1;
+          plans.add(new DecidedPlan(plan, position, rule.applyPlan(plan, position), EVIDENCE));
+        });
+    return plans;
+  }
+
   private static void assertVerification(
       Airspace airspace, List<DecidedPlan> plans, boolean isCorrect) {
     List<Violation> expected = isCorrect ? List.of() : List.of(Violation.WRONG_VERDICT);
-    Findings sliced =
-        HistoryVerifier.verifyHistory(
+    Findings sliced = verifySlices(airspace, plans, SLICE_COUNT);
+    assertThat(sliced.getViolations())
+        .as(sliced.formatReport())
+        .containsExactlyElementsOf(expected);
+    List<Findings> parts = verifyParts(airspace, plans);
+    assertThat(parts.stream().flatMap(part -> part.getViolations().stream()).distinct())
+        .containsExactlyElementsOf(expected);
+    assertThat(parts.stream().mapToLong(part -> part.getCoverage().get("listed plans")).sum())
+        .isEqualTo(plans.size());
+  }
+
+  private static Findings verifySlices(Airspace airspace, List<DecidedPlan> plans, int sliceCount) {
+    return        HistoryVerifier.verifyHistory(
             airspace,
             List.of(),
             new ClusterRecord(plans, Map.of()),
             Duration.ZERO,
             new SessionChecker(),
             _ -> true,
-            SLICE_COUNT);
-    assertThat(sliced.getViolations())
-        .as(sliced.formatReport())
-        .containsExactlyElementsOf(expected);
-    List<Findings> parts =
-        IntStream.range(0, PART_COUNT)
+            sliceCount);
+  }
+
+  private static List<Findings> verifyParts(Airspace airspace, List<DecidedPlan> plans) {
+    return        IntStream.range(0, PART_COUNT)
             .mapToObj(index ->
                 PartVerifier.verifyPart(
                     airspace,
@@ -89,9 +158,5 @@ final class SlicedVerificationTest {
                     new Part(index, PART_COUNT),
                     Duration.ZERO))
             .toList();
-    assertThat(parts.stream().flatMap(part -> part.getViolations().stream()).distinct())
-        .containsExactlyElementsOf(expected);
-    assertThat(parts.stream().mapToLong(part -> part.getCoverage().get("listed plans")).sum())
-        .isEqualTo(plans.size());
   }
 }

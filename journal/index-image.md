@@ -45,3 +45,16 @@ The load's three threads for each engine, and the arenas that they merged, are d
 ## Wrong guess
 
 I expected a period's buckets, once they fit the cache, to be almost free to fill. The appends still took 1.2 µs a plan: growing runs, mispredicted branches and the first touch of memory.
+
+## Independent test
+
+A tester (a model) who had not written the image read it, and ran these. They found no fault.
+
+| run | result |
+|---|---|
+| A follower's partitions and disk stores, restarted 4 or 5 times in each of ten workloads. Each time, most images had a flipped bit, a cut or deleted file, or another partition's files | every final digest equalled that of a run without restarts |
+| The image's directory replaced by a file, and its first file by a directory | one warning for each store and start, and the same digest |
+| 3 million plans in one partition, whose index of 970 MB has the larger small buckets, with 4 restarts | the digest of the build before the image |
+| 3 regions at 1,500 `mixed` operations/s, and 3 secure regions of 2 shards at 2,000/s: kills, an old disk, an empty disk, and a kill of all, while 41 and 27 image files were damaged | the black-box checker passed, with 115,000 and 172,000 plans |
+
+The first of those two runs was starved of CPU time, so its faults overlapped. In the second, without an AOT cache, a kill of one region during the restart of all made that outage last 37 s. Not run: an archive or a layout change with a damaged image, and a full disk.

@@ -55,3 +55,8 @@ That helps only between runs or days, and I did not measure it alone. One run of
 - One record failed with 250,000 violations of real-time order and 15,000 stale sessions. A cancelled script had survived, and sent one run twice, 29 s apart. The second
   history overwrote the first, so plans had positions from before their recorded sends. The witnesses' positions lie in those 29 s, or just after them. That cluster's figures are not reported.
 - Regional digests that were read at the moment a load ended differed, because plans were in flight. Read them some seconds later.
+
+## Independent review of the slices
+
+A reviewer (a model) planted 72 more errors in four profiles: another plan's conflict, a conflict in another slot, a core with a member less or more, and a false certificate.
+Seven slices and five parts each gave the result of one slice. `SlicedVerificationTest` keeps those cases. Reads were only reviewed, and exits from a freeze that span slices were not tested.

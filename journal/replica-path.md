@@ -118,6 +118,8 @@ Real nodes on twelve 4-core machines took 18 to 19 µs on their deciding threads
 We expected mispredictions to be half of the decoding, and a few percent from each of twenty small edits. They are a third, and six edits gave 3% together. No function has over 2% of the profile as its own time.
 About 200 small steps take 24,000 cycles, so only omitting work helps. The hint did that.
 
+With one partition instead of four, a plan took 9.6 µs instead of 11.6, and with two 10.9. But one thread cannot decide 100,000 plans/s on real machines.
+
 What could still be omitted: the 8% of plans between metros take about a quarter of the time, by the difference from `incident`, because each of two or three partitions registers, decodes and stores them. A bucket's lane sums could be reset to the true maximum after a scan, for at most 4%.
 Shipping footprints would save about 3 µs, and double the links' bytes. Four evaluators would save the most, but give up that each region decides for itself.
 

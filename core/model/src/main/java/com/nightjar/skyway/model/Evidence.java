@@ -34,8 +34,8 @@ public record Evidence(Path path, long frontier, long worstCaseUnits, long decis
     /** Decided in order with the plans that it conflicts with. */
     RESIDUE,
     /**
-     * Passed the guard, but its position matters: it has a freeze or a release, the rules
-     * changed, or it waited for a lower attempt of itself.
+     * Passed the guard, but its position matters: it has a freeze or a release, the rules changed,
+     * or it waited for a lower attempt of itself.
      */
     GUARDED;
 

@@ -1,15 +1,13 @@
 package com.nightjar.skyway.checker;
-import java.util.stream.Stream;
-import java.util.Objects;
-import com.nightjar.skyway.model.PlanId;
-import com.nightjar.skyway.model.Conflict;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.Evidence;
 import com.nightjar.skyway.model.PlanCodec;
+import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Verdict;
 import com.nightjar.skyway.solver.SerialRule;
@@ -21,8 +19,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -83,7 +83,9 @@ final class SlicedVerificationTest {
       assertThat(verifySlices(airspace, changed, SLICE_COUNT).getViolations().isEmpty())
           .as("slices, change %d", count)
           .isEqualTo(isCorrect);
-      assertThat(verifyParts(airspace, changed).stream().allMatch(part -> part.getViolations().isEmpty()))
+      assertThat(
+              verifyParts(airspace, changed).stream()
+                  .allMatch(part -> part.getViolations().isEmpty()))
           .as("parts, change %d", count)
           .isEqualTo(isCorrect);
       violationCount += isCorrect ? 0 : 1;
@@ -99,14 +101,28 @@ final class SlicedVerificationTest {
       case 1 -> changeConflict(excluded, conflict, conflict.slot() + 1000, core);
       case 2 -> changeConflict(excluded, conflict, conflict.slot() - 1, core);
       case 3 -> changeConflict(excluded, conflict, conflict.slot(), core.stream().skip(1).toList());
-      case 4 -> changeConflict(excluded, conflict, conflict.slot(), Stream.concat(core.stream(), Stream.of(other.getId())).toList());
-      default -> new DecidedPlan(other.plan(), other.position(), other.verdict(), new Evidence(Evidence.Path.CERTIFIED, other.position() - 1, 0));
+      case 4 ->
+          changeConflict(
+              excluded,
+              conflict,
+              conflict.slot(),
+              Stream.concat(core.stream(), Stream.of(other.getId())).toList());
+      default ->
+          new DecidedPlan(
+              other.plan(),
+              other.position(),
+              other.verdict(),
+              new Evidence(Evidence.Path.CERTIFIED, other.position() - 1, 0));
     };
   }
 
-  private static DecidedPlan changeConflict(DecidedPlan plan, Conflict old, long slot, List<PlanId> core) {
-    Conflict conflict = new Conflict(old.rule(), slot, old.cell(), old.layer(), old.networkIndex(), old.target(), core);
-    return new DecidedPlan(plan.plan(), plan.position(), Verdict.createExcluded(conflict), EVIDENCE);
+  private static DecidedPlan changeConflict(
+      DecidedPlan plan, Conflict old, long slot, List<PlanId> core) {
+    Conflict conflict =
+        new Conflict(
+            old.rule(), slot, old.cell(), old.layer(), old.networkIndex(), old.target(), core);
+    return new DecidedPlan(
+        plan.plan(), plan.position(), Verdict.createExcluded(conflict), EVIDENCE);
   }
 
   private static List<DecidedPlan> decidePlans(GeneratedWorkload workload, Airspace airspace) {
@@ -137,26 +153,26 @@ final class SlicedVerificationTest {
   }
 
   private static Findings verifySlices(Airspace airspace, List<DecidedPlan> plans, int sliceCount) {
-    return        HistoryVerifier.verifyHistory(
-            airspace,
-            List.of(),
-            new ClusterRecord(plans, Map.of()),
-            Duration.ZERO,
-            new SessionChecker(),
-            _ -> true,
-            sliceCount);
+    return HistoryVerifier.verifyHistory(
+        airspace,
+        List.of(),
+        new ClusterRecord(plans, Map.of()),
+        Duration.ZERO,
+        new SessionChecker(),
+        _ -> true,
+        sliceCount);
   }
 
   private static List<Findings> verifyParts(Airspace airspace, List<DecidedPlan> plans) {
-    return        IntStream.range(0, PART_COUNT)
-            .mapToObj(index ->
-                PartVerifier.verifyPart(
-                    airspace,
-                    _ -> {},
-                    plans::forEach,
-                    List.of(),
-                    new Part(index, PART_COUNT),
-                    Duration.ZERO))
-            .toList();
+    return IntStream.range(0, PART_COUNT)
+        .mapToObj(index ->
+            PartVerifier.verifyPart(
+                airspace,
+                _ -> {},
+                plans::forEach,
+                List.of(),
+                new Part(index, PART_COUNT),
+                Duration.ZERO))
+        .toList();
   }
 }

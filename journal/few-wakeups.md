@@ -67,7 +67,25 @@ Two nodes of one cluster took 4,000 requests/s each, at the same time, with diff
 On one processor, C2 now compiles only the cipher and `core/link` (`single-core.directives`). Three such nodes at 2,100 operations/s in all had a protocol thread of 0.144 core with C1 alone, and 0.093 with the directives.
 `DatagramWarmUp` took 5.2 s with C1, 2.7 s with C2 for the cipher, 0.6 s with the link too, and 0.5 s with all of C2. The collector no longer has more threads than the machine has processors; that was not timed.
 
+## Against 0.3.0
+
+Twelve nodes as deployed on one 32-core EPYC took `local-rush` at 40,000/s for 30 s, in alternating runs of 9e396532 and 8365e17f3. Figures omit the first 10 s. Only the last run was checked, and it passed. Every run decided 37,200 plans a second.
+
+| build | cores | partitions | API | protocol | log | store | p50 | p99 | p99.9 | p99 of the first second | stolen cores |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 0.3.0 | 20.0 | 8.3 | 4.4 | 3.8 | 1.0 | 1.5 | 82 | 121 | 159 | 1,284 | 0.03 |
+| 0.4.0 | 15.5 | 6.3 | 3.4 | 3.1 | 1.1 | 0.6 | 81 | 94.6 | 103 | 98 | 0.02 |
+| 0.3.0 | 19.8 | 8.3 | 4.8 | 3.5 | 0.9 | 1.2 | 89 | 259 | 358 | 749 | 1.6 |
+| 0.4.0 | 16.7 | 6.9 | 3.7 | 3.3 | 1.1 | 0.6 | 82 | 97.0 | 113 | 95 | 0.1 |
+| 0.3.0 | 19.9 | 8.6 | 4.4 | 3.8 | 1.0 | 1.1 | 81 | 113 | 153 | 448 | 0.05 |
+| 0.4.0 | 15.0 | 6.2 | 3.3 | 2.9 | 1.0 | 0.6 | 81 | 94.4 | 105 | 95 | 0.01 |
+
+**The CPU time is 0.78 of 0.3.0's, and the target was 0.5. The p99 misses 92 ms by 2 to 5.** Ratis was not run again. At 1,000/s the new build took 3.7 cores on this machine, against a target of 3 and 3.36 on the earlier one.
+
 ## What remains
 
-The load probe no longer wakes an idle API thread, which was up to 160 of the API's 480 wake-ups a second at 1,000/s.
+The five slowest regions all have a p99 of 95 to 101 ms, although their floors range from 79 to 85. Their medians are 5 to 9 ms above the floor. So San Francisco, Los Angeles, Miami and Boston should have less tolerance, not more; that was not tried.
+
+The load probe no longer wakes an idle API thread. That gain was not measured alone, and the API took 0.50 core at 1,000/s before and after.
+A refusal by the replica no longer builds two stack traces, and a buffer's reservation takes one lookup. Together they took such a refusal from 38 to 31 µs, in one run each.
 A leader knows when its next commit is due, so at a low rate it could poll often only then.

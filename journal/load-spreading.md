@@ -95,3 +95,11 @@ On processes the effect was small, because steps are short: beside plans of 64 c
 - The national corridor network gives one shard 8% of all plans, and a link to every other shard. Unawaited votes and pings take about 30 packets a second on each used link, in each direction.
 - gRPC and the Python client do not follow the header. Their plans move only by the handoff.
 - The nearest region is chosen by distance and delay, not by its own majority round trip: from Seattle, San Francisco gives 132 ms and Denver 123.
+
+## Independent test
+
+The outside checker sent `dense-conflicts` at 500/s to three regions on three shared cores, and ignored the header. Dallas was stopped for 120 of every 140 ms, and its handoff share reached 100%.
+Meanwhile another region was killed, restarted, paused or cut off, or Dallas itself was cut off. All eight runs passed: six with two shards, and two with one, of which one was secure.
+
+In three alternating pairs with two shards, the p99 was 2.9, 3.4 and 2.1 s, against 2.9, 2.2 and 2.4 s before the handoff existed. So it shows no gain where a whole region is stopped and its neighbours fail.
+In two other runs the median was 3 to 4 s for several seconds after the killed region's restart. Other work shared the cores in one of them, and the three pairs did not repeat it.

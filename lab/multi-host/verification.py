@@ -5,18 +5,35 @@ import os
 import signal
 import subprocess
 import sys
+import time
 
 from bundle import start_lab_command
 from result_files import download_available_files, download_files, publish_text, retry_call
+
+
+def list_reporting_nodes(run):
+    return [node for node in run.nodes if node["shard"] == 0 or node in run.list_exporting_nodes()]
+
+
+def read_final_digest(host):
+    """Fails until the node is healthy and has decided every plan. An earlier export would lack deferred plans."""
+    digests = []
+    for _ in range(2):
+        time.sleep(3)
+        host.run.call_api(host.node, "/v1/health")
+        digests.append(json.loads(host.run.call_api(host.node, "/v1/state?consistency=latest", 30))["digest"])
+    if digests[0] != digests[1]:
+        raise OSError("the digest is still changing")
+    return digests[0]
 
 
 def export_listing(host, options, _):
     """Records each region's digest, then stops one node of each shard and exports its plans."""
     if host.node is None:
         return 0
-    if host.node["shard"] == 0:
-        state = retry_call(lambda: host.run.call_api(host.node, "/v1/state", 30), "GET /v1/state", 90)
-        publish_text(host.result_directory / f"digest-{options.label}-{host.name}", json.loads(state)["digest"])
+    if host.node in list_reporting_nodes(host.run):
+        digest = retry_call(lambda: read_final_digest(host), "waiting for a final state", 300)
+        publish_text(host.result_directory / f"digest-{options.label}-{host.name}", digest)
     if host.node not in host.run.list_exporting_nodes():
         return 0
     download_digests(host, options.label)
@@ -34,8 +51,8 @@ def export_listing(host, options, _):
 
 def download_digests(host, label):
     """Each region's digest covers all shards, so no node may stop before they are recorded."""
-    sources = [(node["host"], f"digest-{label}-{node['host']}") for node in host.run.list_shard_groups()[0]]
-    if not download_available_files(sources, host.download_directory / label, 40):
+    sources = [(node["host"], f"digest-{label}-{node['host']}") for node in list_reporting_nodes(host.run)]
+    if not download_available_files(sources, host.download_directory / label, 300):
         sys.exit("no region has recorded its digest")
 
 

@@ -22,3 +22,8 @@ These went in together, with a faster warm-up and cheaper corridor checks. Dense
 So no gain was measured alone. The price is 600 MB more memory for each node.
 
 Runs on a host that withheld 2 cores were also slow, at 257 to 323 ms. Their collector logs were not kept, so we do not know how much of that was marking.
+
+## A stall that was not the collector's
+
+Twelve nodes on one machine, with `-Xmx6g`, stalled for 0.5 s about every 15 s from 2.5 million plans on. One node with that heap limit then took 3.1 million plans on three cores, beside an overloaded generator.
+It had no marking cycle under load, and its heap did not grow. Young pauses took 10 to 61 ms, and reaching a safepoint at most 3.3 ms. The stall's cause is not known.

@@ -53,9 +53,10 @@ A seed replays only at its commit, so these are scripts of the traced causes. Se
 |---|---|---|
 | about 1,280 from 47000001 | dbdd65618 | 8 had no progress, and none broke a promise |
 | 1,000 from 47100001 | 246ac94c2 | all passed |
+| 400 from 47200001 | 37cf2c0a7 | all passed |
 
 Five of those eight were layout changes; in the two that were traced, a successor's clock led its predecessor's, which 44ad58f2c addresses. In 47000324 and 47000999 a shard refused to follow a floor that its remaining budget did not cover, so the bound is now 10 minutes, whatever the budget.
-In 47001043 wrong clocks kept two shards 894 s apart. Following that far would refuse most flights in a correct shard, so it stays a limit, and the progress check corrects the clocks in that case alone. 20,000 seeds need about 15 CPU hours, and were not run.
+In 47001043 wrong clocks kept two shards 894 s apart. Following that far would refuse most flights in a correct shard, so it stays a limit, and the progress check corrects the clocks in that case alone. 20,000 seeds need about 14 CPU hours, and were not run.
 
 On real nodes, a bare majority with log writes of 2, 4 and 8 s decided 100 of 100 plans each, with `wait_ms` of 25 s.
 

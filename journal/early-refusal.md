@@ -87,11 +87,12 @@ The restored test found a feedback loop. An overload that is no surge begins by 
 Buckets of eight fingerprints leave under 4,000. Refusing that queue gradually left 24,387, and raised the accepted p99 to 1.7 s.
 
 **Dummy amendments bought priority.** In the model, operators that attached a target and a cell at the present time to their flights got 94% of the capacity instead of half. `PriorityCheck` now reads the targets while requests are queued, and a false claim is charged to both of the operator's flows.
-`MessageContentTest` compares the classes of 15 requests in JSON and gRPC. They agreed, except that flights and amendments over gRPC had no area.
+Its first version charged every false claim as a usual plan, which left large ones an advantage. On three real nodes with links of 30 kB/s, such an operator and an honest one had 186 and 10 plans decided before, and 90 and 71 now, in single runs. The second run also had 27 answers of 503 among 798.
+`MessageContentTest` compares the classes of 15 requests in JSON and gRPC. They agreed, except that flights and amendments over gRPC had no area. Behind a real node's queue of 2 s, an urgent request overtook in both protocols, and an ordinary one in neither.
 
 Three regions refused nothing at 3,000 operations/s of the rush, also with one paused for 80 ms each second, nor at 2,000/s of `bookings`. One run with a short warm-up on three cores refused 521 attempts in its first 10 s.
 
-**The sockets' backlog as a signal failed again**. In a profile, reading and authenticating a request was about a third of the API's time for an accepted one, so I expected it to work with a floor of a quarter of the arrivals.
+**The sockets' backlog as a signal failed again** (44ef4f55c). In a profile, reading and authenticating a request was about a third of the API's time for an accepted one, so I expected it to work with a floor of a quarter of the arrivals.
 Three secure regions on two pinned cores each got 108,000 operations/s for 8 s in place of 12,000. These are single unchecked runs, with at most 0.1 stolen cores; latency counts from the intended send for a first attempt.
 
 | signal | clients | decided/s | accepted, p50/p99 | first refusal, p50/p99 | normal after |
@@ -102,6 +103,9 @@ Three secure regions on two pinned cores each got 108,000 operations/s for 8 s i
 | sockets | never retry | 21,300 | 102/492 | 54/1,390 | 1 s |
 
 In the collapse each node refused 36,000 attempts a second with 1.2 cores, which suggests a saturated API thread and 28 µs for a delayed refusal: a backlog of 900,000 plans that each retry after 8 s sustains that rate. Twelve regions on two cores each at 140,000/s decided 39,800 a second with the signal, and had not recovered after 25 s.
+
+Whether prompt first refusals make a real overload longer is **not established**. Twelve nodes on 11 cores at 11,000/s, with `slow-node`, were near normal 10 s after it in one run with delayed first refusals. In both runs with prompt ones, other processes took a part of those cores, and they were overloaded throughout.
+Three nodes and the generator on three cores, at 27,000/s for 6 s, were normal 13 and 7 s later with prompt refusals, and 5 and 7 s later without, but hardly refused anything: the queue stayed in the sockets.
 
 ## What remains
 

@@ -60,6 +60,15 @@ In 47001043 wrong clocks kept two shards 894 s apart. Following that far would r
 
 On real nodes, a bare majority with log writes of 2, 4 and 8 s decided 100 of 100 plans each, with `wait_ms` of 25 s.
 
+An independent tester (a model) ran each of these twice on real nodes, at 10 plans a second, of which most conflict. The second runs' 2,306 plans had no changed verdict, double booking or violation of the real-time order.
+
+| cluster | faults | result |
+|---|---|---|
+| three regions, two shards | one region's clocks step by ±1 day, +240 s and ±3 s; it restarts 240 s ahead, and then is half of a bare majority | every plan at another region decided within 0.3 s |
+| | one shard's majority steps by +120 s, and back | 3 and 5 refusals in the half second of the step, then within 0.5 s |
+| three regions | one slow disk; two with log writes of 3 s; all with 6 s | 0.1 s; up to 4.9 s; up to 11.9 s, without a refusal |
+| | one of the two slow nodes is killed, and restarts | up to 11.6 s, which is four writes, and 503 for about 1.4 s. The manual had promised two |
+
 ## Cost and limits
 
 A frame has 16 more bytes. After a majority was ahead, flights that end within the lead get 503 in every shard, and no longer only in that one.

@@ -108,7 +108,7 @@ pauses a bare majority that it has just attested, which is the known issue major
 ## The announcement's 6 s
 
 A handover must follow its [announcement](bug-acknowledgement-waits-for-watermark.md) by 5.5 s, and the command announced only after the copy. It now announces once every copy is within 12 s of the present,
-which a paced copy gains in that time. At 5,000 operations/s on nine nodes, the wait after the copy was 1.5 s; two earlier runs had 5.1 and 5.3 s.
+which a paced copy gains in that time. At 5,000 operations/s on nine nodes, the wait after the copy was 1.5 s; two earlier runs had 5.1 and 5.3 s. Four runs on saturated cores had 1.4 to 4.9 s.
 
 The first version announced when it started the new groups, and passed every test. Under load it gained nothing: the nodes refused an announcement until the copy was complete, and the command spent 30 s on each refusal.
 It was also wrong in intent, because a 202 waits for a late watermark while an announcement is open, and a copy can take hours.

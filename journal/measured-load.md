@@ -33,6 +33,27 @@ that node in the search, and so does a different number of processors. Below 1.3
 A search always finds a map that suits its own sample better. So half of the sample finds the map, and the other half judges both maps. The search gets a quarter of the usual work,
 and runs only if a node uses half of its capacity.
 
+## Measured gain
+
+The map came from the whole rush. The load was a sixteenth of its hubs, sent to the home nodes without steering, and a rebalance by the last minute ran under it. Secure nodes shared a few cores of a busy machine (09309e8b4).
+Each row is one run, with 20 s measured before the change and 20 s of a new load after it.
+
+| regions × shards, operations/s | busiest node over the mean, before → after | its cores | gain by `cluster status`; by the change's model | `verify` |
+|---|---|---|---|---|
+| 1 × 4, 4,000 | 1.27 → 1.07 | 0.30 → 0.25 | not estimated; 33% | not finished |
+| 1 × 4, 4,000, whole processes | 1.27 → 1.09 | not comparable: the compilers still ran | 29%; 31% | passed |
+| 1 × 4, 4,000 | 1.21 → the second load did not start | | 32%; 38% | passed |
+| 3 × 3, 6,000 | 1.49 → 1.46 | 0.39 → 0.36, and all nodes fell by as much | under 10%; 15% | not finished |
+
+**The gain is about 15% where the model promised 30%, and none in the last row**, whose second load also had 45% of exclusions. The model's figure is that of the busiest period at 7,000 plans a second and shard, seven times these rates,
+and the change judges a map by its own sample. A gain in latency was not measured. A run of 48 processes sent no load, through an error in my script. The weighting of slow nodes has only unit tests, and one idle node that shared its
+core with two busy loops was reported as 2.9 times as slow.
+
+These changes, and one more at 5,000/s on nine nodes, left no operation unanswered. In that one, which was not verified, a second's p99 was 88 ms before the change, at most 251 ms during the copy, and at most 346 ms afterwards.
+In the others it reached 0.3 to 0.9 s during the copy, on saturated cores.
+
+**A mistake.** My first figures after a change came from the same load. `bench run` keeps the map of its start, so the old nodes still received the requests.
+
 ## Independent test
 
 A tester (a model) ran three secure regions of two shards under six writers. It interrupted a rebalance during the copy, killed a node, and ran the command again.

@@ -40,7 +40,7 @@ Each row is one run, with 20 s measured before the change and 20 s of a new load
 
 | regions × shards, operations/s | busiest node over the mean, before → after | its cores | gain by `cluster status`; by the change's model | `verify` |
 |---|---|---|---|---|
-| 1 × 4, 4,000 | 1.27 → 1.07 | 0.30 → 0.25 | not estimated; 33% | not finished |
+| 1 × 4, 4,000 | 1.27 → 1.07 | 0.30 → 0.25 | not estimated; 33% | passed |
 | 1 × 4, 4,000, whole processes | 1.27 → 1.09 | not comparable: the compilers still ran | 29%; 31% | passed |
 | 1 × 4, 4,000 | 1.21 → the second load did not start | | 32%; 38% | passed |
 | 3 × 3, 6,000 | 1.49 → 1.46 | 0.39 → 0.36, and all nodes fell by as much | under 10%; 15% | not finished |

@@ -82,6 +82,11 @@ Twelve nodes as deployed on one 32-core EPYC took `local-rush` at 40,000/s for 3
 
 **The CPU time is 0.78 of 0.3.0's, and the target was 0.5. The p99 misses 92 ms by 2 to 5.** Ratis was not run again. At 1,000/s the new build took 3.7 cores on this machine, against a target of 3 and 3.36 on the earlier one.
 
+## Independent test
+
+A tester (a model) read the changes to authentication, the shared quota, the feed pages and the idle probe, and found no defect. One promise check of three secure regions over HTTP/2, with a termination and a partition, passed all 64 checks.
+Three nodes on one processor, installed under a path with a space, decided 150 of 150 plans. The JVM there writes one line that is not JSON to the log, `2 compiler directives added`.
+
 ## What remains
 
 The five slowest regions all have a p99 of 95 to 101 ms, although their floors range from 79 to 85. Their medians are 5 to 9 ms above the floor. So San Francisco, Los Angeles, Miami and Boston should have less tolerance, not more; that was not tried.

@@ -117,6 +117,26 @@ killed on two cores at 15,000 operations/s, with 0.2 to 2 million plans. At most
 | **shorter packets in the cipher's warm-up** | That thread took 0.4 s alone, but 3 to 4 s in a rejoin, where it ran until the starved C2 reached the cipher. Now about 1 s. |
 | **that warm-up first, before C2 loses its priority** | At 1,500/s the node served after 10.7, 11.0 and 15.3 s, against 11.4, 12.1 and 15.5. |
 
+### At full size
+
+Three secure nodes of the index image's final code shared a 32-core AMD EPYC virtual machine, over emulated links of 55 ms at an MTU of 1,500. They took the rush at 40,000 operations/s, booked over nine days.
+The restarted node had four cores and `-Xmx11g`, but the machine's whole page cache. At most 0.1 s was stolen. Each row is one run. No operation failed and no digest differed; the verdicts were not replayed.
+A row of the index is one plan in one partition, so there are about 8% more rows than plans.
+
+| case | million rows | loaded after, s | served after, s | CPU of the load; of C2; in all, s | worst p99 of a second in the next 8 s, ms |
+|---|---|---|---|---|---|
+| SIGTERM | 13.6 | 12.6 | 20.0 | 21; 18; 74 | 134 |
+| SIGKILL | 15.0 | 18.8 | 32.2 | 34; 30; 122 | 106 |
+| SIGKILL | 20.7 | 16.9 | 25.7 | 30; 26; 97 | 310 |
+| SIGKILL | 22.4 | 15.2 | 26.7 | 28; 31; 99 | 88 |
+| empty disk | 17.0 | | 77.0 | none; 37; 291 | 108 |
+
+**The restart misses its 20 s, and the empty disk meets its 90 s** on this machine. The four cores were full throughout. The load gets only half of them, and the catch-up takes 7 to 13 s more.
+The second run took half as much CPU again for each step, for an unknown reason. The index took 320 bytes a row at 13.6 million, and 7.1 GB at 23.8 million.
+
+With links of 100 ms and 0.5% loss, an empty disk stored 361, 313 and 412 Mbit/s of blocks in its second to fourth 10 s, from two peers. That is bound by its CPU, so 300 Mbit/s on one link is not shown.
+The peers' p99 of a second was 111 to 126 ms, once 190, against 111 to 123 before.
+
 ### An empty disk
 
 A copy is bound by the receiver's CPU: 6.5 µs a plan in the engine and 2 in the store, and about 24 in all on a separate virtual machine with its tunnel. The profile is flat.

@@ -44,20 +44,13 @@ final class ProposalRetrier {
     this.counters = counters;
   }
 
-  /** Refuses a plan that would stay undecided until one of its shards returns or catches up. See journal/overloaded-shard.md. */
+  /** Refuses a plan that would stay undecided until one of its shards returns. */
   void requireAvailableShards(PartitionRequest.Submit submit) {
     findUnavailableShard(submit)
         .ifPresent(shard -> {
           throw new RequestException(
               ErrorCode.UNAVAILABLE, ShardDirectory.formatUnavailableMessage(shard));
         });
-    for (int shard : shardMap.shardCount() == 1 ? NO_NODES : shardMap.listShards(submit.zones())) {
-      if (directory.isShardOverloaded(shard) && !SubmissionGate.mayUseReserve(submit.plan().decodePlan())) {
-        throw new RequestException(
-            ErrorCode.OVERLOADED,
-            "the plan touches shard %d, which is overloaded; the plan is not saved".formatted(shard));
-      }
-    }
   }
 
   /**

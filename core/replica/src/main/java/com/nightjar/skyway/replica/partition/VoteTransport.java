@@ -51,11 +51,6 @@ final class VoteTransport {
   /** A vote on an unseen entry this far above its stream's watermark is requested later instead. */
   private static final long MAX_VOTE_LEAD_MICROS = 2_000_000;
 
-  /** A request also waits for this multiple of another shard's queueing delay. */
-  private static final int GRACE_FACTOR = 8;
-
-  private static final long MAX_GRACE_MICROS = 1_000_000;
-
   private final ReplicaConfig config;
   private final int partition;
   private final VoteTally tally;
@@ -232,15 +227,13 @@ final class VoteTransport {
   }
 
   private void requestLateVotes(long nowMicros) {
-    // The votes of a shard that is behind are late but not lost, and a request costs it more than a plan.
-    long graceMicros = Math.min(MAX_GRACE_MICROS, GRACE_FACTOR * directory.findLongestShardDelayMicros());
     remainingRequestCount = MAX_REQUESTS_PER_INTERVAL;
     remainingScanCount = MAX_SCANNED_ATTEMPTS_PER_INTERVAL;
     tally.visitAttempts(shared -> {
       if (!shared.isFinal
           && shared.attempt != null
           && lastPostedMicros - shared.entryPostedMicros >= REQUEST_INTERVAL_MICROS
-          && nowMicros >= shared.nextRequestMicros + graceMicros) {
+          && nowMicros >= shared.nextRequestMicros) {
         shared.nextRequestMicros = nowMicros + REQUEST_INTERVAL_MICROS;
         requestMissingVotes(shared, true);
         remainingRequestCount--;

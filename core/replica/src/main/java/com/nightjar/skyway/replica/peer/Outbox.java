@@ -35,8 +35,6 @@ public final class Outbox {
   /** A larger batch would delay the sequencer. */
   private static final int MAX_RELAY_BYTES = 64 << 10;
 
-  
-
   private final ReplicaConfig config;
   private final NodeEnvironment environment;
   private final StatusRegistry registry;
@@ -129,9 +127,7 @@ public final class Outbox {
   private ByteBuffer prependReport(byte[] messages) {
     NodeLoads.OwnLoad load = registry.getLoads().getOwnLoad();
     BinaryWriter report = new BinaryWriter(16);
-    int queueDelayMicros = Math.clamp(registry.getQueueDelayMicros(), 0, Integer.MAX_VALUE);
- int groupDelayMicros = Math.clamp(registry.getGroupDelayMicros(), 0, Integer.MAX_VALUE);
-    new LoadReport(registry.isHealthy(), queueDelayMicros, groupDelayMicros, load.delayMicros(), load.commitMicros(), load.handoff())
+    new LoadReport(registry.isHealthy(), load.delayMicros(), load.commitMicros(), load.handoff())
         .writeTo(report);
     return ByteBuffer.allocate(report.getByteCount() + messages.length)
         .put(report.getBuffer(), 0, report.getByteCount())

@@ -1,8 +1,5 @@
 package com.nightjar.skyway.replica.peer;
 
-import org.jspecify.annotations.Nullable;
-import com.nightjar.skyway.replica.status.LoadReport;
-import com.nightjar.skyway.replica.status.NodeLoads;
 import com.nightjar.skyway.model.Steering;
 import com.nightjar.skyway.replica.IntervalTimer;
 import com.nightjar.skyway.replica.ReplicaConfig;
@@ -25,9 +22,6 @@ import java.util.function.Predicate;
 public final class ShardDirectory {
   private static final long PING_INTERVAL_MICROS = 50_000;
   private static final long USE_TIMEOUT_MICROS = 10_000_000;
-  private static final long MAX_REPORT_AGE_MICROS = 1_000_000;
-  private static final long MIN_OVERLOAD_DELAY_MICROS = 80_000;
-  private static final long IDLE_QUEUE_DELAY_MICROS = 10_000;
 
   /** A node that answers, and has not been used for this long, is probed at this interval. */
   private static final long IDLE_INTERVAL_MICROS = 250_000;
@@ -171,32 +165,6 @@ public final class ShardDirectory {
   /** Returns false if no node of {@code shard} that this one reaches can decide plans. */
   public boolean isShardAvailable(int shard) {
     return shard == config.getShard() || isUsable(chooseNode(shard));
-  }
-
-  /** Returns whether another {@code shard} is behind, and not only its node in this region. */
-  public boolean isShardOverloaded(int shard) {
-    return shard != config.getShard()
-        && findRecentReport(chooseNode(shard)) instanceof LoadReport report
-        && report.queueDelayMicros() > MIN_OVERLOAD_DELAY_MICROS
- && report.groupDelayMicros() > MIN_OVERLOAD_DELAY_MICROS / 4;
-  }
-
-  /** Returns the longest queueing delay of another shard's healthy node in use, beyond that of an idle one. */
-  public long findLongestShardDelayMicros() {
-    long delayMicros = 0;
-    for (int node : peersByNode.keySet()) {
-      if (config.topology().getShard(node) != config.getShard() && findRecentReport(node) instanceof LoadReport report && report.isHealthy()) {
-        delayMicros = Math.max(delayMicros, report.queueDelayMicros() - IDLE_QUEUE_DELAY_MICROS);
-      }
-    }
-    return delayMicros;
-  }
-
-  private @Nullable LoadReport findRecentReport(int node) {
-    return registry.getLoads().findReport(node) instanceof NodeLoads.Received received
-            && nowMicros - received.atMicros() < MAX_REPORT_AGE_MICROS
-        ? received.report()
-        : null;
   }
 
   /** Returns whether the availability of {@code shard} rests on an answer, and is not presumed. */

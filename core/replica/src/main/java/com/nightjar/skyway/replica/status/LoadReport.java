@@ -8,16 +8,14 @@ import com.nightjar.skyway.model.Steering;
  * What a node states about itself in each batch of its workers.
  *
  * @param isHealthy see {@link StatusRegistry#isHealthy}
- * @param queueDelayMicros its present queueing delay
- * @param groupDelayMicros that of a majority of its shard group
  * @param delayMicros see {@link DelayMeter}
  * @param commitMicros its round trip to a majority
  * @param handoff the nodes of its shard group that should stamp and vote in its place
  */
-public record LoadReport(boolean isHealthy, int queueDelayMicros, int groupDelayMicros, int delayMicros, int commitMicros, Steering handoff) {
+public record LoadReport(boolean isHealthy, int delayMicros, int commitMicros, Steering handoff) {
   public static LoadReport readFrom(BinaryReader reader, int nodeCount) {
     return new LoadReport(
-        reader.readBoolean(), reader.readInt(), reader.readInt(),
+        reader.readBoolean(),
         reader.readInt(),
         reader.readInt(),
         new Steering(
@@ -27,7 +25,7 @@ public record LoadReport(boolean isHealthy, int queueDelayMicros, int groupDelay
 
   public void writeTo(BinaryWriter writer) {
     writer
-        .writeBoolean(isHealthy).writeVarint(queueDelayMicros).writeVarint(groupDelayMicros)
+        .writeBoolean(isHealthy)
         .writeVarint(delayMicros)
         .writeVarint(commitMicros)
         .writeList(

@@ -13,7 +13,7 @@ Most of the imbalance lies between regions: Dallas sends 27% of the rush, or 3.2
 |---|---|
 | Utilization | Not built. A machine with two cores saturates at 1.55, or at 0.5 if its host withholds time |
 | The queueing delay of admission control | It includes an idle thread's sleep of 10 ms, so it shows only an overload. It is the signal's lower bound, less those 10 ms |
-| **The time from an entry's posting to the end of its step, plus the mean lateness of the protocol thread** | 0.2 to 0.5 ms on an idle node, 2 to 3 ms at 90% of its capacity, and then tens |
+| **The time from an entry's posting to the end of its step, plus the mean lateness of the protocol thread** | 0.2 to 0.5 ms on an idle node, 2 to 4 ms with two busy nodes on one core, and then tens |
 
 `DelayMeter` takes the median of seven windows of 100 ms, so one stall moves nothing. Each batch between nodes carries the result, and only a delayed node probes others.
 
@@ -45,6 +45,16 @@ its region went from 0.13 to 0.05 core in its API threads, and its other threads
 
 ## Each design by itself
 
+**Nine secure nodes on 11 cores,** at 16,000 operations/s with the first controller. The busiest had one core, and was stopped for 4 of every 6 ms, which left it little more than its entries need.
+Each design had one unverified phase of 15 s. The figures are the p99 of all plans in its three intervals of 5 s.
+
+| nothing moves | inside the region | to other regions | handoff | all three | no slow node |
+|---|---|---|---|---|---|
+| 135; 5,100; 379 | 108; 110; 124 | 114; 2,497; 164 | 1,607; 736; 644 | 95; 615; 150 | 79; 77; 73 |
+
+Three later runs with two nodes on one core decide nothing. In one the core was hardly saturated, and all cases had 80 to 610 ms. In two, other work on the host delayed everything by seconds.
+**So the designs' ranking is not established.** All three stay, because each reaches load that the others cannot: a region's spare nodes, a whole busy region, and clients that ignore the header.
+
 **48 secure processes on one host of 32 cores,** with 2-core options and the rush at 20,000/s (93946050). The busiest node had two cores of its own, and was stopped for 4 of every 6 ms in the slow phases.
 Phases of 15 s alternated in one unverified run. Each figure is the p99 of all plans in one of a phase's last two intervals of 5 s.
 
@@ -57,9 +67,9 @@ Phases of 15 s alternated in one unverified run. Each figure is the p99 of all p
 | slow, handoff for clients that ignore the header | 204, 217 |
 | **slow, all three** | 260, 192; 193, 258; 227, 180 |
 
-**Both targets are missed:** 110 ms, and 20 ms more with the slow node. The nodes used 24.4 cores, and with the generator and the kernel the host was full. Twelve idle nodes already use 3 cores.
+**Both targets are missed:** 110 ms, and 20 ms more with the slow node. The nodes used 24.4 cores, and with the generator and the kernel the host was full. Twelve nodes use over 3 cores at 1,000/s.
 The first 200 s went to the compilers, and the first phase is omitted. With random routing the same host collapsed, to a p50 of 5 to 12 s. The node with its own cores then had a delay of 2 ms, so
-I take the host's CPU time for the cause, but did not record the generator's lateness. The stop signals themselves cost the slow node 0.09 core.
+I take the host's CPU time for the cause, but did not record the generator's lateness. The slow node's other threads took 0.09 core more, probably for the signals.
 
 A verified run on six nodes stopped one for 120 of every 160 ms, and killed the node to which it handed off, once with steering and once with random routing. All 53,900 acknowledged plans passed.
 
@@ -79,22 +89,37 @@ Steering moves all 185 µs, and needs no change to replication.
 
 - **The first controller raised a share while the other node had under half of the delay, and lowered it once that node had more.** In a model of two queues with 0.5 s of feedback latency, two nodes at 97% of their capacity swung between
   0 and 27%. One error term for both directions, the node's delay over the target plus 1.5 times the other's, holds 9%. It also ended steering between equally starved nodes.
-- **When all twelve machines were overloaded, a third of the plans moved in circles,** because delays swing and a node that has shed its load looks idle. The group's delay is now the lower bound of each member's.
+- **When all twelve machines were overloaded, a third of the plans were still steered,** probably because delays swing and a node that has shed its load looks idle. The group's delay is now the lower bound of each member's.
 - **One overloaded partition handed off the plans of the node's other partitions.** `LaggingNodeTest` found it. A node now hands off its own plan only if that partition has a queue.
 - Shares were rounded down, so 1% of the plans stayed with a node that was seconds behind, and set the p99.
-- A share that falls with the load is no proof of its use: a node that is slow by stalls steers 98% to its region and gains nothing by it.
+- **Shares ended between a node's checkpoints,** so each one began with a queue. In the model, a burst of 1.5 s in every 5 delayed 6 to 8% of the requests by over 30 ms. After a second increase within 15 s, shares now fall at a fifth of the rate. With a quarter and a tenth, the model gave 0 to 1% for nearly the same moved share. That was not measured on nodes.
 
 ## A costly plan and the messages between shards
 
 The first worker decoded every batch, and the first deciding thread owned the sockets. So with several partitions, a long step delayed the requests and votes for all others: by its whole 100 ms in `ShardPacingTest`.
 On processes the effect was small, because steps are short: beside plans of 64 caps, forwarded reads had a p99 of 16 to 27 ms, and direct ones 10 to 28. The receiving thread now decodes a batch, and a node with several deciding threads has a thread for those sockets.
 
+## Tests of other changes
+
+A tester (a model) ran three regions of two shards, and replayed every verdict.
+
+| schedule | result |
+|---|---|
+| 90 orders in regrouped, concurrent batches with different limits, while three nodes are killed (`test_flight_batches.py`) | Each booked once |
+| A rebalance while one node is stopped 70% of the time, then a kill | 3,993 verdicts were right. The rebalance reset two partitions a shard to one; it now keeps them |
+| Inquiries and operators' listings around midnight, for plans of several zones and non-ASCII operators | All 4,636 entries matched the full listing |
+| Clocks: a minority a day ahead or an hour behind, one shard 240 s ahead or 200 s behind, a bare majority with one 3 s ahead | 3,501 verdicts were right, the slowest took 1.0 s, and no ended flight was admitted. The step of 240 s refused 16 to 25 plans |
+
+Of 1,070 simulator seeds at four commits, one ended in a layout change's timeout before the successor's clock was followed. Two waited for shards that were over 10 minutes apart.
+
 ## What remains
 
+- [An overloaded shard](bug-overloaded-shard-collapses.md) takes the others with it.
 - No node can pass on its entries. A machine that is too slow for those alone only stops serving clients.
 - The national corridor network gives one shard 8% of all plans, and a link to every other shard. Unawaited votes and pings take about 30 packets a second on each used link, in each direction.
 - gRPC and the Python client do not follow the header. Their plans move only by the handoff.
-- The nearest region is chosen by distance and delay, not by its own majority round trip: from Seattle, San Francisco gives 132 ms and Denver 123.
+- A node that is slow by stalls steers to its region although that cannot help.
+- The bottleneck line of `cluster status` did not name a node that was stopped 70% of the time and steered its clients.
 
 ## Independent test
 

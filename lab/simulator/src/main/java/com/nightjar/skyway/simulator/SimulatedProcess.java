@@ -47,6 +47,7 @@ final class SimulatedProcess implements SequencerEnvironment {
   private long syncedSequence;
   private long cpuCostFactor;
   private long stepCostMicros;
+  private boolean hasBoundedSteps;
 
   SimulatedProcess(SimulatedNode node, SimulatedCluster cluster, ReplicaConfig config) {
     this.node = node;
@@ -63,7 +64,7 @@ final class SimulatedProcess implements SequencerEnvironment {
         WorkerInbox.createInboxes(
             config.nodeIndex(),
             registry.getLayout().getWorkerCount(),
-            this::getMonotonicMicros,
+            () -> getMonotonicMicros() + (hasBoundedSteps ? cpuCostFactor * stepCostMicros : 0),
             ArrayDeque::new);
     sequencer = new Sequencer(config, this, registry);
     // Simulated plans are too small to exceed the usual slice of an evaluation.
@@ -128,6 +129,7 @@ final class SimulatedProcess implements SequencerEnvironment {
     workerThreads
         .get(index)
         .stallFor(Math.min(cpuCostFactor * stepCostMicros, CpuCost.MAX_SCALED_STEP_MICROS));
+    stepCostMicros = 0;
     for (int other = 0; other < workers.size(); other++) {
       if (inboxes.get(other).hasDeliverableMessage()
           || (other == index && worker.hasDeferredWork())) {
@@ -139,6 +141,11 @@ final class SimulatedProcess implements SequencerEnvironment {
   /** Makes each worker's step take {@code factor} times its {@link CpuCost}. The default is 0. */
   void setCpuCostFactor(long factor) {
     cpuCostFactor = factor;
+  }
+
+  /** Lets the inboxes see a step's cost so far, so that their time limit ends it as on a node. */
+  void boundSteps() {
+    hasBoundedSteps = true;
   }
 
   void stopProcess() {

@@ -56,6 +56,48 @@ Each run had TLS, tokens, HTTP/2 and an unprivileged user, unless stated. The no
 Four runs of the first group tested little, so the second group repeats them. On overloaded nodes, seed 401 injected one pause and seed 402
 nothing. The rolling restart reached one region, and the restarted cluster returned only after the load.
 
+## Fourth series: release 0.4.0 as deployed
+
+All 38 runs used `audit run --secure --user nobody` and passed. None was repeated. Latencies are `verdict_all` in ms.
+
+Twelve regions ran the rush at `e2477140f`, alone on 32 cores (AMD EPYC), with `-Xmx7g`. `slow-node`, `partition` and `loss` limited the warm-up to 40 s.
+
+| scenario | load | decided | p50, p99 | unfaulted p50, p99 | last unhealthy second | stolen cores |
+|---|---|---|---|---|---|---|
+| `random`, seed 503 | 40,000/s, 25 s | 99.64% | 1,596, 17,773 | 1,099, 16,373 | 24 | 3.27 |
+| `restart-all` | 40,000/s, 25 s | 73.94% | 18,602, infinite | | 24 | 0.41 |
+| `slow-node` | 20,000/s, 20 s | all but 3 plans | 86, 1,797 | 84, 104 | none | 0.00 |
+| `empty-disk` | 20,000/s, 20 s | 100% | 86, 221 | 88, 205 | 19 | 0.01 |
+| `partition` | 20,000/s, 20 s | 99.86% | 84, 522 | 80, 137 | 17 | 0.02 |
+| `loss` | 20,000/s, 20 s | 100% | 80, 94 | | none | 0.01 |
+
+- **`random` tests safety under overload, and misses the availability target.** Its p99 was 1.3 s before the first fault, on a host that withheld CPU.
+  Only two faults were injected: an empty disk, and a restart of four regions. There were 1.18 million refusals. Of 3,351 undecided plans, the tool abandoned 1,877
+  on purpose, and 1,914 belonged to unfaulted regions. Whether the cluster sustains this scenario without stolen time is not established.
+- After `restart-all`, there was no verdict for 21 s, and then at most 26,000 a second. The generator fell up to 7 s behind.
+- The undecided plans of `slow-node` and `partition` are those abandoned on purpose. At 20,000/s, unfaulted regions had no refusal.
+- After `slow-node` ended at second 7, p99 stayed near 122 ms until second 18, against 92 ms before the fault. The cause was not traced.
+
+Three regions shared three cores of a busy machine, with a warm-up of 5 s, so these runs test safety only. Scenarios kept those of their regions that exist.
+`kill-five` killed two of three, and the bandwidth limits were scaled to 3%. The table gives the decided share where it is below 99.8%.
+
+| commit | shards and load | scenarios (workload) |
+|---|---|---|
+| `cd0ea4da8` | 1, 300/s, 30 s | `empty-disk`, `one-way-partition`, `loss-high` (conflicts); `old-disk`, `pause`, `loss-burst` (mixed); `slow-node`, `saturated-links` (rush); `restart-all` 68.3%, two killed 61.5% (incident) |
+| | 1, 200/s, 30 s | `partition`, `reorder` (dense conflicts) |
+| | 1, 200/s, 60 s | `random` seed 501, `rolling-restart` (conflicts) |
+| | 2, 150/s, 40 s | `random` seed 502, `kill-one`, `stutter-three`, `old-disk` (long routes) |
+| `4e58d453e` | 1, 300/s, 30 s | `narrow-links`, `loss` (rush); `stutter` (conflicts); `busy-cpu` (incident); `none` (mixed) |
+| | 1, 200/s, 30 s | `old-disk` (dense conflicts) |
+| | 1, 200/s, 60 s | `random` seeds 504 and 506 (conflicts) |
+| | 2, 200/s, 60 s | `random` seed 505 (conflicts) |
+| | 2, 150/s, 40 s | `loss-low`, `empty-disk`, `partition`, `slow-node`, `restart-all` 39.8% (long routes) |
+
+A rehearsal of the commands (`random`, 8 s, no fault injected, passed) is not counted. It shared the cores with seed 501.
+
+Nodes of every two-shard run, and of the twelve-region `empty-disk`, logged an error from Netty: "Failed to submit a listener notification task.
+Event loop shut down?". It broke no promise, and is not fixed.
+
 ## A planted bug that escaped
 
 After a change to when frames are sent, 200 seeds no longer found `EARLY_COMMIT` as a lost plan. The test had been lucky: that needs a crash within

@@ -77,6 +77,33 @@ The machine with one core left served all the time, by passing on nearly all its
 **Questions.** Do 17 shards hold 150,000/s for two minutes with no lagging node, which the run on 960 machines needs? Does the national network's shard saturate first, as its model says? Do twelve machines
 hold the rush for ten minutes, and through a power loss, five hanging regions, a rolling restart and an empty disk? One machine cannot hold those runs' plans in twelve replicas.
 
+Commit 7c2df70c, seeds 901 to 904. `docs/scaling.md` has the figures. The earlier runs on 48 machines passed `verify`: 14.6 million plans in three parts, in 5.6 minutes.
+
+- **Ten minutes on twelve machines** had no refusal and no unhealthy second, a p99.9 of 642 ms and 11.2 GiB of memory. The p99 of 5 s was 104 to 1,534 ms; the spikes are untraced.
+- **The model was right about the national network.** At 150,000/s the p99 was about 250 ms for 100 s. Then one node of that shard fell behind, and nearly all twelve within 16 s. Every other shard deferred its crossing plans, and the mean node ended by steering two thirds of its requests.
+- **The two later loads on 204 machines are void as measurements.** Each load had 48 hours to book, but 19.5 million operations need 122, so they met full airspace, and 41% and 25% were excluded. With kills they answered 77% of 150,000/s and 67% of 250,000/s.
+  The empty disk's load had the same flaw. Each load now starts after the bookings of the earlier ones.
+- A load of 50,000/s on twelve machines is void, because one generator machine started late.
+
+### The failed verification
+
+`verify` **failed** on the 31.2 million plans of those 204 machines: 385 lost plans, 31 wrong verdicts, 11 invalid conflicts and 67 wrong reads.
+
+The export began 25 s after the collapsed last load, and did not wait for the nodes. The twelve regions then had eight different digests, so the replicas were not final, and a store's listing omits the crossing plans that it has deferred.
+All 42 printed witnesses with a position lie in the last load's final 45 s. Missing plans would also explain the other kinds. **That is an inference:** the nodes' disks were reused before the result was read.
+The export now waits until each exporting node is healthy and has a stable digest under `consistency=latest`; no verification has completed with that change. The collapse must be repeated with it.
+
 ### A second run on the 204 machines
 
 **Question.** The national network's shard fell behind at 150,000/s, and took the others with it. Is that zone the only limit? `local-rush` lacks it, and is the workload of 0.3.0's figures and of the targets.
+
+Seed 905. They held 150,000/s for two minutes with no unhealthy node, at a p99 of 197 ms, and at 209 with a kill every 5 s. At 250,000/s every operation was answered, but generators were seconds late, so the p99 says little about the nodes.
+0.3.0 had 146 to 167 ms at 150,000/s, on selected machines with the fastest at the busiest nodes.
+
+**The verifications of this run and of the last three on twelve machines have no result.** The machines were left unattended, and were released before their output was read.
+
+## Next bottlenecks
+
+1. A shard that falls behind takes the others with it, and the national network's shard is the first. It would get 40,000 entries/s at 500,000 operations/s, and fell behind at 12,000.
+2. Each replica's 18 µs a plan in the deciding threads, which limits twelve machines of 4 cores to about 60,000/s.
+3. A restarted node's compilation and first touch of memory, which fill its machine for 15 to 50 s.

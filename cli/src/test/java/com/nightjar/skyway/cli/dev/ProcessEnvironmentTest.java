@@ -51,7 +51,7 @@ class ProcessEnvironmentTest {
             "bash",
             "-c",
             "source <(sed -n '/^count_processors/,/^}/p' \"$0\"); count_processors; exit 1",
-            HOME.resolve("bin/skyway").toString());
+            HOME.resolve("bin/count-processors.sh").toString());
     builder.environment().put("OMP_NUM_THREADS", "9999");
 
     assertThat(Integer.parseInt(runProcess(builder).strip())).isLessThan(9999);

@@ -102,6 +102,15 @@ Seed 905. They held 150,000/s for two minutes with no unhealthy node, at a p99 o
 
 **The verifications of this run and of the last three on twelve machines have no result.** The machines were left unattended, and were released before their output was read.
 
+## A collapse with two exports
+
+**Question.** Does an export during a collapse explain the failed verification? Forty-eight machines are the fewest on which one shard can fall behind three others, with kills and with the same export steps.
+One run is exported twice: at once, and from other nodes after its state is final.
+
+## Twelve machines, verified
+
+**Question.** Are all answers right in ten minutes of the rush, and under faults? What do machines of 8 cores carry? One machine cannot hold those plans in twelve replicas, nor give twelve nodes 8 cores each.
+
 ## Next bottlenecks
 
 1. A shard that falls behind takes the others with it, and the national network's shard is the first. It would get 40,000 entries/s at 500,000 operations/s, and fell behind at 12,000.

@@ -9,6 +9,6 @@ An independent tester (a model) lost a submission's answer, polled the plan by i
 
 **Fix.** `PlanState` has the position of the lowest committed attempt instead of a flag, and the token is that position, as in the 202 of a submission.
 
-**Test.** `CurrentAnswersTest.coversPendingPlanWithSessionOfItsRead`. In every simulation, `QueryChecker` requires that a pending read's position bounds the plan's final one.
+**Test.** `CurrentResponsesTest.coversPendingPlanWithSessionOfItsRead`. In every simulation, `QueryChecker` requires that a pending read's position bounds the plan's final one.
 
 **Cost.** A read with that token waits for the verdict, and is 503 while an outage prevents it. That already held for a submission's token.

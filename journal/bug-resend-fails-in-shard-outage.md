@@ -12,7 +12,7 @@ An independent tester (a model), area security, resent a flight whose amendment 
 or a withdrawal. Only an amendment's own shards know whether it is still active, so without them `current` is `redacted`. A program of 0.2.0 already parses that value,
 and cannot take it for a cancellation. It would have ignored a new field.
 
-**Test.** `AmendmentChainTest.distinguishesCancellationFromAmendmentWhoseHomeIsDown` and `CurrentAnswersTest.namesNoCurrentAmendmentWithoutMajority`, which no longer accepts 504,
+**Test.** `AmendmentChainTest.distinguishesCancellationFromAmendmentWhoseHomeIsDown` and `CurrentResponsesTest.namesNoCurrentAmendmentWithoutMajority`, which no longer accepts 504,
 failed before. The tester's script passes.
 
 **Cost.** A client no longer moves to another node when a cut-off one cannot name `current`.

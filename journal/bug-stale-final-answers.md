@@ -8,10 +8,10 @@ the request's session or consistency demands, or ignored that the node had lost 
 
 | wrong answer | fix | test |
 |---|---|---|
-| `current` named a cancelled or withdrawn amendment | `AmendmentChain` applies the session, `latest` and the check of staleness itself, for all its callers | `CurrentAnswersTest` |
-| `current` was absent after 1,000 amendments | The chain has no limit; its reads are scheduled steps | `CurrentAnswersTest` |
-| A clearance said `ended` for a postponed flight | Every clearance reads at `latest` | `CurrentAnswersTest` |
-| 404 for a saved plan's order or certificate; no violations of a change; no alternative | 503 on a stale node | `CurrentAnswersTest` |
+| `current` named a cancelled or withdrawn amendment | `AmendmentChain` applies the session, `latest` and the check of staleness itself, for all its callers | `CurrentResponsesTest` |
+| `current` was absent after 1,000 amendments | The chain has no limit; its reads are scheduled steps | `CurrentResponsesTest` |
+| A clearance said `ended` for a postponed flight | Every clearance reads at `latest` | `CurrentResponsesTest` |
+| 404 for a saved plan's order or certificate; no violations of a change; no alternative | 503 on a stale node | `CurrentResponsesTest` |
 | An empty quarantine queue | 503 on a stale node, whatever the page holds | `ReplicaCallsTest` |
 | A resend said `"active": true` below its session | `PlanRouter` reads the plan again at the session | `CoordinatorTest` |
 | An overstay of a cancelled flight was admitted | `contingency_for` is read at the session | `CoordinatorTest` |

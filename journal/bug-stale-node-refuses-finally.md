@@ -17,6 +17,6 @@ The first version answered 503 after any concurrent change, which `lab/promise-c
 A further tester found two wrong values of `current`. A resend at a cut-off node omitted it, as for a cancelled flight; it is now `redacted`. A read could name an amendment above its
 applied set; `plus` now has it.
 
-**Test.** `FinalRefusalTest`, `CurrentAnswersTest`, `AmendmentChainTest` and `lab/known-bugs/run.py stale-node-refuses-finally`.
+**Test.** `FinalRefusalTest`, `CurrentResponsesTest`, `AmendmentChainTest` and `lab/known-bugs/run.py stale-node-refuses-finally`.
 
 **Cost** (unmeasured). Such a refusal takes about as long as a verdict, and a recovering node answers a wrong token with 503. A first version [refused resends in an outage](bug-resend-fails-in-shard-outage.md).

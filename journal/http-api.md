@@ -107,7 +107,7 @@ The cause of the window at 111 is unknown. `skyway verify` passed on both HTTP/1
 |---|---|---|
 | One SHA-256 state and buffer a thread; no sorting of sorted input; cell validity without JNI; zones without a hash set | −6% and −2% in two runs | −1,490 |
 | Cells through a digit table, dates through a month table, the next field name predicted | −2% and −2% | −230 |
-| `AnswerWriter` instead of data binding for verdicts and occupancy | −1% and −4% | −1,270 |
+| `ResponseWriter` instead of data binding for verdicts and occupancy | −1% and −4% | −1,270 |
 | `Exchange`: a usual response in one buffer (`send`, not `writev`), the body in the loop's buffer, decoded targets cached, no relay future | −8% | −1,900 |
 | A bit filter for corridor cells, and the response copied from its array | −2% | −100 |
 | Reads of at least 8 KiB | none measurable; kept for the garbage of bodies that arrived in two parts | −150 |

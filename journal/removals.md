@@ -11,7 +11,7 @@ calls, as other requests' work would, and includes the cost of reading the clock
 
 | call | state | shortcut | library |
 |---|---|---|---|
-| an admitted verdict: `AnswerWriter`, Jackson | hot | 241, 207, 237 | 1,118, 1,008, 858 |
+| an admitted verdict: `ResponseWriter`, Jackson | hot | 241, 207, 237 | 1,118, 1,008, 858 |
 | | cold | 2,137, 2,285, 2,268 | 3,866, 3,787, 3,860 |
 | 10 occupancy entries | hot | 1,197, 1,538, 853 | 5,285, 4,591, 3,077 |
 | | cold | 2,364, 2,384, 2,727 | 4,796, 6,096, 5,289 |
@@ -20,7 +20,7 @@ calls, as other requests' work would, and includes the cost of reading the clock
 | | cold | 9,601, 9,691, 9,256 | 11,571, 11,338, 11,641 |
 
 The guess was that both would fall under the limit. A verdict does in a hot loop, with 0.6 to 0.9 µs saved. But a node never formats verdicts in a
-loop: cold, `AnswerWriter` saves 1.5 to 1.7 µs, and 0.2 µs for each occupancy entry. The single buffer saves 1.6 to 2.4 µs cold. It was not measured with TLS.
+loop: cold, `ResponseWriter` saves 1.5 to 1.7 µs, and 0.2 µs for each occupancy entry. The single buffer saves 1.6 to 2.4 µs cold. It was not measured with TLS.
 
 ## Configuration codecs: mostly replaced
 

@@ -2,7 +2,7 @@ package com.nightjar.skyway.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MappingIterator;
-import com.nightjar.skyway.api.AnswerJson;
+import com.nightjar.skyway.api.ResponseJson;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -32,7 +32,7 @@ public record CommandResult(int exitCode, String output, String errors) {
   /** Parses the output of {@code --json}. */
   public List<JsonNode> parseLines() throws IOException {
     try (MappingIterator<JsonNode> lines =
-        AnswerJson.MAPPER.readerFor(JsonNode.class).readValues(output)) {
+        ResponseJson.MAPPER.readerFor(JsonNode.class).readValues(output)) {
       return lines.readAll();
     }
   }

@@ -93,10 +93,10 @@ final class ChangeDriver {
   }
 
   private Optional<Wait> advanceChange() {
-    if (hasAnswer(progress -> progress.layouts().abandonedIds().contains(successor.id()))) {
+    if (hasResponse(progress -> progress.layouts().abandonedIds().contains(successor.id()))) {
       throw createAbortedError();
     }
-    if (hasAnswer(
+    if (hasResponse(
         progress ->
             isComplete(progress) || (isPrepared(progress) && progress.handoverAdmitted()))) {
       return waitForDeletion();
@@ -124,7 +124,7 @@ final class ChangeDriver {
 
   /** A wrong address must not go unnoticed. Once the groups have started, a new node may fail. */
   private Optional<Wait> waitForNewNodes() {
-    if (hasAnswer(progress -> testReplica(progress, replica -> replica.recovery().hasRun()))) {
+    if (hasResponse(progress -> testReplica(progress, replica -> replica.recovery().hasRun()))) {
       return Optional.empty();
     }
     return waitForNodes(
@@ -223,7 +223,7 @@ final class ChangeDriver {
                 && testReplica(
                     progress, replica -> replica.copiedThrough().toEpochMilli() >= minMillis);
     return successor.hasMajorities(Set.copyOf(listAnswering(isNearlyReady)))
-        && !hasAnswer(
+        && !hasResponse(
             progress -> successor.hasNode(progress.node()) && !isNearlyReady.test(progress));
   }
 
@@ -280,7 +280,7 @@ final class ChangeDriver {
 
   private Optional<Wait> drainLeavingNodes() {
     // Without a gateway, only the leaving nodes can take requests, the handover among them.
-    if (!hasAnswer(
+    if (!hasResponse(
         progress ->
             successor.hasNode(progress.node()) && layouts.current().hasNode(progress.node()))) {
       return Optional.empty();
@@ -373,7 +373,7 @@ final class ChangeDriver {
         && condition.test(progress.successor());
   }
 
-  private boolean hasAnswer(Predicate<LayoutProgress> condition) {
+  private boolean hasResponse(Predicate<LayoutProgress> condition) {
     return progressByNode.values().stream().anyMatch(condition);
   }
 

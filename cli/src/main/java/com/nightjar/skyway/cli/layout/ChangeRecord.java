@@ -1,6 +1,6 @@
 package com.nightjar.skyway.cli.layout;
 
-import com.nightjar.skyway.api.AnswerJson;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.storage.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -33,7 +33,7 @@ record ChangeRecord(
       return Optional.empty();
     }
     try {
-      return Optional.of(AnswerJson.parseAnswer(Files.readAllBytes(file), ChangeRecord.class))
+      return Optional.of(ResponseJson.parseResponse(Files.readAllBytes(file), ChangeRecord.class))
           .filter(record -> record.successorId.equals(successorId));
     } catch (IOException error) {
       throw new UncheckedIOException("cannot read " + file, error);
@@ -43,7 +43,7 @@ record ChangeRecord(
   void writeRecord(Path clusterDirectory) {
     Path file = clusterDirectory.resolve(FILE_NAME);
     try {
-      DurableFiles.replaceFile(file, AnswerJson.formatAnswer(this));
+      DurableFiles.replaceFile(file, ResponseJson.formatResponse(this));
     } catch (IOException error) {
       throw new UncheckedIOException("cannot write " + file, error);
     }

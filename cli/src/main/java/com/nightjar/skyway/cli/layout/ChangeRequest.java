@@ -1,10 +1,10 @@
 package com.nightjar.skyway.cli.layout;
 
-import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.ConfigurationAnswer;
 import com.nightjar.skyway.api.JsonInput;
 import com.nightjar.skyway.api.JsonRecords;
 import com.nightjar.skyway.api.LayoutStep;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.api.TopologyJson;
 import com.nightjar.skyway.cli.PartitionsOption;
 import com.nightjar.skyway.cli.UsageException;
@@ -106,7 +106,7 @@ final class ChangeRequest {
             additions,
             archivedThrough,
             new LayoutCalls(client, null).readPreparationPosition(current.topology()));
-    int byteCount = AnswerJson.formatAnswer(LayoutStep.createPreparation(change)).length;
+    int byteCount = ResponseJson.formatResponse(LayoutStep.createPreparation(change)).length;
     if (byteCount > PlanValidator.MAX_REQUEST_BYTES) {
       throw RequestException.createLimitExceeded(
           "the change has %d bytes, more than the limit of 1 MiB; add the corridors in several changes",

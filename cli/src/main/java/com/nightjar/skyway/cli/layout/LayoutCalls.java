@@ -1,11 +1,11 @@
 package com.nightjar.skyway.cli.layout;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.ConfigurationAnswer;
 import com.nightjar.skyway.api.LayoutProgress;
 import com.nightjar.skyway.api.LayoutStep;
 import com.nightjar.skyway.api.PlanStatus;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.membership.ClusterLayouts;
 import com.nightjar.skyway.model.Configuration;
@@ -174,7 +174,8 @@ final class LayoutCalls {
   }
 
   private JsonNode sendStep(Topology.Node node, LayoutStep step) {
-    return client.callNode(node, LayoutStep.PATH, AnswerJson.formatAnswer(step), JsonNode.class);
+    return client.callNode(
+        node, LayoutStep.PATH, ResponseJson.formatResponse(step), JsonNode.class);
   }
 
   /** Returns the answers by node name. */

@@ -66,7 +66,7 @@ public final class AlternativesCommand implements Callable<Integer> {
             ? "no other layer fits"
             : "it fits with its layers moved by %+d".formatted(answer.layer().layerOffset());
     if (printedKind == null) {
-      output.printAnswer(answer, List.of(delay, layer));
+      output.printResponse(answer, List.of(delay, layer));
       return answer.delay() == null && answer.layer() == null
           ? Output.EXIT_NOT_ADMITTED
           : CommandLine.ExitCode.OK;
@@ -77,7 +77,7 @@ public final class AlternativesCommand implements Callable<Integer> {
     if (chosen == null) {
       return Output.EXIT_NOT_ADMITTED;
     }
-    output.printAnswer(chosen.plan(), List.of(Output.formatJson(chosen.plan())));
+    output.printResponse(chosen.plan(), List.of(Output.formatJson(chosen.plan())));
     return CommandLine.ExitCode.OK;
   }
 }

@@ -17,7 +17,8 @@ import picocli.CommandLine.Parameters;
     description =
         "Says whether the node's shard keeps a majority without it, and the other digests agree. Exits with 1 if not.")
 final class CanStopCommand implements Callable<Integer> {
-  private record Answer(String node, boolean canStop, List<String> remainingNodes, int majority) {}
+  private record Response(
+      String node, boolean canStop, List<String> remainingNodes, int majority) {}
 
   @Mixin private ConnectionOptions connection;
   @Mixin private Output output;
@@ -49,7 +50,7 @@ final class CanStopCommand implements Callable<Integer> {
                       remainingNodes.size(),
                       node.shard(),
                       majority));
-      output.printAnswer(new Answer(nodeName, canStop, remainingNodes, majority), lines);
+      output.printResponse(new Response(nodeName, canStop, remainingNodes, majority), lines);
       return canStop ? CommandLine.ExitCode.OK : CommandLine.ExitCode.SOFTWARE;
     }
   }

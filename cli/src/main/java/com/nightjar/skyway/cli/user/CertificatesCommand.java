@@ -27,6 +27,6 @@ public final class CertificatesCommand implements Runnable {
               entry.commutativity().getApiName(),
               entry.reason()));
     }
-    output.printAnswer(Map.of("certificates", entries), Output.formatTable(rows));
+    output.printResponse(Map.of("certificates", entries), Output.formatTable(rows));
   }
 }

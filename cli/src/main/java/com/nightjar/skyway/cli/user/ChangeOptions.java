@@ -175,7 +175,7 @@ public final class ChangeOptions {
               : "withdraw them, or start after them with --after-conflicts or --start "
                   + violations.earliestStart());
     }
-    output.printAnswer(report, lines);
+    output.printResponse(report, lines);
     return switch (report.outcome()) {
       case APPLIED, PROVISIONAL, UNCHANGED, WOULD_APPLY -> CommandLine.ExitCode.OK;
       case REFUSED, SUPERSEDED -> Output.EXIT_NOT_ADMITTED;

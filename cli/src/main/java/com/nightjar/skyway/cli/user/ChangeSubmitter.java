@@ -35,10 +35,10 @@ final class ChangeSubmitter {
       } else if (answer.current() != null) {
         lines.add("  " + PlanText.describeCurrent(answer.current()));
       }
-      output.printAnswer(answer, lines);
+      output.printResponse(answer, lines);
       return Output.getExitCode(answer.status());
     } catch (InactivePlanException error) {
-      output.printAnswer(
+      output.printResponse(
           error.getAnswerJson(),
           PlanText.describeInactive(
               error.getId(), label, error.getReplacedBy(), error.findCurrent()));

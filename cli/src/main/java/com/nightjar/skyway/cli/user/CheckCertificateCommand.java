@@ -4,8 +4,8 @@ import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.nightjar.skyway.analysis.CertificateAnswer;
 import com.nightjar.skyway.analysis.InstanceCertificate;
-import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.ListedPlan;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.cli.ConnectionOptions;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.Airspace;
@@ -71,7 +71,7 @@ public final class CheckCertificateCommand implements Callable<Integer> {
         throw RequestException.createInvalid(
             "the certificate of plan %s is invalid: %s", id, defect);
       }
-      output.printAnswer(
+      output.printResponse(
           new Report(certificate, related.size()),
           describeCertificate(certificate, related.size()));
     }
@@ -80,13 +80,13 @@ public final class CheckCertificateCommand implements Callable<Integer> {
 
   private static InstanceCertificate readCertificate(Path path) throws IOException {
     try {
-      JsonNode json = AnswerJson.MAPPER.readTree(Files.readAllBytes(path));
+      JsonNode json = ResponseJson.MAPPER.readTree(Files.readAllBytes(path));
       JsonNode certificate = json.has("certificate") ? json.get("certificate") : json;
       if (!certificate.isObject()) {
         throw RequestException.createInvalid(
             "%s holds no JSON object, expected a certificate", path);
       }
-      return AnswerJson.MAPPER.treeToValue(certificate, InstanceCertificate.class);
+      return ResponseJson.MAPPER.treeToValue(certificate, InstanceCertificate.class);
     } catch (JacksonException error) {
       throw RequestException.createInvalid(
           "%s is not a certificate: %s", path, error.getOriginalMessage());

@@ -32,7 +32,7 @@ public final class ClearanceCommand implements Callable<Integer> {
     try (SkywayClient client = connection.openClient()) {
       for (String id : ids) {
         ClearanceAnswer answer = client.confirmClearance(UsageException.parseId(id));
-        output.printAnswer(answer, describeClearance(answer));
+        output.printResponse(answer, describeClearance(answer));
         isCleared &= answer.cleared();
       }
     }

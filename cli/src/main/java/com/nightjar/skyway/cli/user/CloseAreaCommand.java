@@ -236,6 +236,6 @@ public final class CloseAreaCommand implements Callable<Integer> {
     if (report.flights().stream().anyMatch(flight -> flight.state() == FlightState.STARTED)) {
       lines.add("started flights may be airborne, so they keep their airspace to land or leave");
     }
-    output.printAnswer(report, lines);
+    output.printResponse(report, lines);
   }
 }

@@ -2,7 +2,7 @@ package com.nightjar.skyway.cli.user;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
-import com.nightjar.skyway.api.AnswerJson;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.membership.VersionReport;
 import com.nightjar.skyway.model.RequestException;
@@ -30,7 +30,7 @@ record ClusterReport(int servingCount, boolean hasMajority, List<NodeReport> nod
   private static final long SLOW_MARGIN_MILLIS = 100;
 
   /** A node's answer to {@code /v1/status}, or the {@code error} that prevented it. */
-  record Answer(Topology.Node node, @Nullable JsonNode status, String error) {
+  record NodeResponse(Topology.Node node, @Nullable JsonNode status, String error) {
     boolean isServing() {
       return status != null && status.path("serving").asBoolean();
     }
@@ -61,7 +61,7 @@ record ClusterReport(int servingCount, boolean hasMajority, List<NodeReport> nod
     @Nullable VersionReport readVersions() {
       return status == null
           ? null
-          : AnswerJson.MAPPER.convertValue(status.get("cluster_version"), VersionReport.class);
+          : ResponseJson.MAPPER.convertValue(status.get("cluster_version"), VersionReport.class);
     }
 
     private boolean reportsMismatch(NodeReport other) {
@@ -75,22 +75,22 @@ record ClusterReport(int servingCount, boolean hasMajority, List<NodeReport> nod
     private MemoryLevel readDiskLevel() {
       return status == null || !status.has("disk_level")
           ? MemoryLevel.NORMAL
-          : AnswerJson.MAPPER.convertValue(status.get("disk_level"), MemoryLevel.class);
+          : ResponseJson.MAPPER.convertValue(status.get("disk_level"), MemoryLevel.class);
     }
   }
 
   /** Asks every node for its status. */
   static ClusterReport collectReport(SkywayClient client) {
     Topology topology = client.getCluster().topology();
-    List<CompletableFuture<Answer>> futures =
+    List<CompletableFuture<NodeResponse>> futures =
         topology.nodes().stream()
-            .map(node -> client.callAsync(() -> readAnswer(client, node)))
+            .map(node -> client.callAsync(() -> readResponse(client, node)))
             .toList();
     return createReport(topology, futures.stream().map(CompletableFuture::join).toList());
   }
 
   /** {@code answers} are in the order of the topology's nodes. */
-  static ClusterReport createReport(Topology topology, List<Answer> answers) {
+  static ClusterReport createReport(Topology topology, List<NodeResponse> answers) {
     List<NodeReport> nodes =
         IntStream.range(0, answers.size())
             .mapToObj(
@@ -206,19 +206,20 @@ record ClusterReport(int servingCount, boolean hasMajority, List<NodeReport> nod
     return nodes.stream().filter(node -> node.shard() == member.shard()).toList();
   }
 
-  private static Answer readAnswer(SkywayClient client, Topology.Node node) {
+  private static NodeResponse readResponse(SkywayClient client, Topology.Node node) {
     try {
-      return new Answer(node, client.readNodeStatus(node), "");
+      return new NodeResponse(node, client.readNodeStatus(node), "");
     } catch (RequestException error) {
-      return new Answer(node, null, error.getMessage());
+      return new NodeResponse(node, null, error.getMessage());
     }
   }
 
-  private static NodeReport createNodeReport(Answer answer, int region, List<Answer> answers) {
+  private static NodeReport createNodeReport(
+      NodeResponse answer, int region, List<NodeResponse> answers) {
     Topology.Node node = answer.node();
     List<String> unreachableFrom = new ArrayList<>();
     List<Long> delaysMillis = new ArrayList<>();
-    for (Answer peer : answers) {
+    for (NodeResponse peer : answers) {
       if (peer.isServing() && peer.node().shard() == node.shard() && !peer.node().equals(node)) {
         JsonNode stream = peer.getField("/replication/streams/" + region);
         if (stream.path("is_owner_timely").asBoolean()) {

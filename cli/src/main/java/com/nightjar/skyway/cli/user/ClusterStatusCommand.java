@@ -26,7 +26,7 @@ final class ClusterStatusCommand implements Callable<Integer> {
   @Mixin private ConnectionOptions connection;
   @Mixin private Output output;
 
-  private record Answer(@JsonUnwrapped ClusterReport report, @Nullable Bottleneck bottleneck) {}
+  private record Response(@JsonUnwrapped ClusterReport report, @Nullable Bottleneck bottleneck) {}
 
   @Override
   public Integer call() throws IOException {
@@ -37,7 +37,7 @@ final class ClusterStatusCommand implements Callable<Integer> {
       if (bottleneck != null) {
         lines.addAll(lines.size() - 1, bottleneck.describeBottleneck());
       }
-      output.printAnswer(new Answer(report, bottleneck), lines);
+      output.printResponse(new Response(report, bottleneck), lines);
       return report.servingCount() == report.nodes().size()
           ? CommandLine.ExitCode.OK
           : CommandLine.ExitCode.SOFTWARE;

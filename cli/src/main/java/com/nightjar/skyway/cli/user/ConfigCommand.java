@@ -31,7 +31,7 @@ public final class ConfigCommand {
       throws IOException {
     try (SkywayClient client = connection.openClient()) {
       ConfigurationAnswer answer = client.readConfiguration();
-      output.printAnswer(
+      output.printResponse(
           answer,
           ConfigurationText.describeConfiguration(answer, readPresentAirspace(client, answer)));
     }
@@ -66,7 +66,7 @@ public final class ConfigCommand {
           .readConfiguration()
           .history()
           .forEach(entry ->
-              output.printAnswer(entry, ConfigurationText.describeVersion(entry.toVersion())));
+              output.printResponse(entry, ConfigurationText.describeVersion(entry.toVersion())));
     }
   }
 

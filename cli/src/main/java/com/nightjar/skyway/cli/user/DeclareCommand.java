@@ -65,14 +65,14 @@ public final class DeclareCommand implements Callable<Integer> {
     Plan plan = Objects.requireNonNull(answer.plan());
     String label = PlanText.formatLabel(plan.operator(), plan.reference());
     if (answer.replacedBy() instanceof PlanId replacement) {
-      output.printAnswer(
+      output.printResponse(
           answer, PlanText.describeInactive(answer.id(), label, replacement, answer.current()));
       return Output.EXIT_NOT_ADMITTED;
     }
     List<String> lines =
         PlanText.describeVerdict(answer.id(), label, answer.status(), answer.conflict());
     lines.addAll(PlanText.describeContent(plan));
-    output.printAnswer(answer, lines);
+    output.printResponse(answer, lines);
     return Output.getExitCode(answer.status());
   }
 }

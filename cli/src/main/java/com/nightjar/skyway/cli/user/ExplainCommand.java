@@ -2,9 +2,9 @@ package com.nightjar.skyway.cli.user;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.nightjar.skyway.analysis.explanation.Explanation;
-import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.api.PlanStatus;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.cli.ConnectionOptions;
 import com.nightjar.skyway.client.SkywayClient;
 import java.io.IOException;
@@ -29,13 +29,13 @@ public final class ExplainCommand implements Callable<Integer> {
       for (PlanAnswer plan : selector.readPlans(client, connection)) {
         String heading = "Plan " + plan.id();
         if (plan.status() == PlanStatus.PENDING) {
-          output.printAnswer(plan, List.of(heading, "Pending: it has no verdict yet."));
+          output.printResponse(plan, List.of(heading, "Pending: it has no verdict yet."));
           exitCode = Output.EXIT_UNDECIDED;
         } else {
           JsonNode json =
               client.readJson("/v1/plans/" + plan.id() + "/explanation", JsonNode.class);
-          String text = AnswerJson.MAPPER.treeToValue(json, Explanation.class).formatText();
-          output.printAnswer(json, Stream.concat(Stream.of(heading), text.lines()).toList());
+          String text = ResponseJson.MAPPER.treeToValue(json, Explanation.class).formatText();
+          output.printResponse(json, Stream.concat(Stream.of(heading), text.lines()).toList());
         }
       }
     }

@@ -50,7 +50,7 @@ public final class FlightsCommand implements Callable<Integer> {
       times.synchronizeClock(client);
       client
           .listActiveFlights(owner, times.createWindow())
-          .forEach(flight -> output.printAnswer(flight, PlanText.describeListed(flight)));
+          .forEach(flight -> output.printResponse(flight, PlanText.describeListed(flight)));
     }
     return CommandLine.ExitCode.OK;
   }
@@ -63,7 +63,7 @@ public final class FlightsCommand implements Callable<Integer> {
     try (SkywayClient client = connection.openClient()) {
       client
           .listCoveredFlights(id)
-          .forEach(flight -> output.printAnswer(flight, PlanText.describeListed(flight)));
+          .forEach(flight -> output.printResponse(flight, PlanText.describeListed(flight)));
     }
   }
 }

@@ -3,9 +3,9 @@ package com.nightjar.skyway.cli.user;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.nightjar.skyway.api.AirspaceGrid;
 import com.nightjar.skyway.api.AirspaceJson;
-import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.PlanReader;
 import com.nightjar.skyway.api.PlanWriter;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.api.TimeFormat;
 import com.nightjar.skyway.cli.UsageException;
 import com.nightjar.skyway.importer.Airframe;
@@ -224,7 +224,7 @@ public final class ImportCommand implements Callable<Integer> {
     PrintWriter standardOutput = command.commandLine().getOut();
     for (Plan plan : plans) {
       ObjectNode json =
-          (ObjectNode) AnswerJson.MAPPER.readTree(writer.formatPlan(applyFlightOptions(plan)));
+          (ObjectNode) ResponseJson.MAPPER.readTree(writer.formatPlan(applyFlightOptions(plan)));
       // A shell reports only the last exit code of a pipeline, so the plans carry this one.
       if (importer.countZoneErrors() > 0) {
         json.put(PlanReader.IMPORT_ERRORS_FIELD, importer.countZoneErrors());

@@ -58,7 +58,7 @@ public final class InquiryCommand implements Callable<Integer> {
           lines.add(
               "  %s at %s".formatted(replacementTexts.get(plan.replacedBy()), plan.replacedAt()));
         }
-        output.printAnswer(plan, lines);
+        output.printResponse(plan, lines);
       }
     }
     return CommandLine.ExitCode.OK;

@@ -39,7 +39,7 @@ public final class OccupancyCommand implements Callable<Integer> {
       String scope = "%d cell(s) %s".formatted(cells.size(), times.formatWindow());
       if (isListingPlans) {
         List<ListedPlan> plans = client.listActivePlans(cells, window);
-        output.printAnswer(
+        output.printResponse(
             new ActivePlans(plans),
             plans.isEmpty() ? List.of("no active plan in " + scope) : describePlans(plans));
       } else {
@@ -50,7 +50,7 @@ public final class OccupancyCommand implements Callable<Integer> {
                     ? List.of("nothing is reserved in " + scope)
                     : describeEntries(answer, client.getAirspace()));
         answer.closed().forEach(closure -> lines.add(PlanText.describeClosure(closure)));
-        output.printAnswer(answer, lines);
+        output.printResponse(answer, lines);
       }
     }
     return CommandLine.ExitCode.OK;

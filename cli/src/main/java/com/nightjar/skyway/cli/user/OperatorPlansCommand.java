@@ -121,7 +121,7 @@ final class OperatorPlansCommand implements Callable<Integer> {
       for (ListedPlan listed : batch) {
         FlightState state = Objects.requireNonNull(stateById.get(listed.id()));
         isAnyReplaced |= state == FlightState.REPLACED;
-        output.printAnswer(
+        output.printResponse(
             new Entry(listed.id(), listed.reference(), state),
             List.of(state.describeFlight(listed.id(), operator, listed.reference())));
       }

@@ -2,8 +2,8 @@ package com.nightjar.skyway.cli.user;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
-import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.PlanStatus;
+import com.nightjar.skyway.api.ResponseJson;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -33,7 +33,7 @@ public final class Output {
   }
 
   /** Prints {@code answer} with --json, and the lines otherwise. */
-  void printAnswer(Object answer, List<String> lines) {
+  void printResponse(Object answer, List<String> lines) {
     PrintWriter writer = command.commandLine().getOut();
     if (isJson) {
       writer.println(formatJson(answer));
@@ -61,7 +61,7 @@ public final class Output {
   /** Escapes all but ASCII, so that the JSON is valid whatever the terminal's encoding is. */
   static String formatJson(Object answer) {
     try {
-      return AnswerJson.MAPPER
+      return ResponseJson.MAPPER
           .writer()
           .with(JsonWriteFeature.ESCAPE_NON_ASCII)
           .writeValueAsString(answer);

@@ -61,7 +61,7 @@ public final class PermitCommand implements Callable<Integer> {
     try (SkywayClient client = connection.openClient()) {
       for (PlanId id : selector.listClosureIds(client, connection)) {
         SubmitAnswer answer = client.changePermits(id, this::editPermits);
-        printAnswer(client, answer);
+        printResponse(client, answer);
         exitCode = Math.max(exitCode, Output.getExitCode(answer.status()));
       }
     }
@@ -76,7 +76,7 @@ public final class PermitCommand implements Callable<Integer> {
         Objects.requireNonNullElse(bindsEmergencies, permits.bindsEmergencies()));
   }
 
-  private void printAnswer(SkywayClient client, SubmitAnswer answer) {
+  private void printResponse(SkywayClient client, SubmitAnswer answer) {
     List<String> lines =
         PlanText.describeVerdict(answer.id(), "", answer.status(), answer.conflict());
     if (answer.status() == PlanStatus.ADMITTED
@@ -85,6 +85,6 @@ public final class PermitCommand implements Callable<Integer> {
     } else {
       lines.add("  the permits may be unchanged; repeat the command");
     }
-    output.printAnswer(answer, lines);
+    output.printResponse(answer, lines);
   }
 }

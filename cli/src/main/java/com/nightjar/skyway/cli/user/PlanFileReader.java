@@ -3,10 +3,10 @@ package com.nightjar.skyway.cli.user;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
-import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.JsonDocument;
 import com.nightjar.skyway.api.JsonInput;
 import com.nightjar.skyway.api.PlanReader;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanValidator;
@@ -45,7 +45,7 @@ final class PlanFileReader {
           "the input has more than the limit of %d bytes", MAX_FILE_BYTES);
     }
     JsonDocument document = JsonDocument.decodeBytes(bytes, bytes.length);
-    try (JsonParser parser = AnswerJson.MAPPER.createParser(document.bytes())) {
+    try (JsonParser parser = ResponseJson.MAPPER.createParser(document.bytes())) {
       for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
         if (token != JsonToken.START_ARRAY && token != JsonToken.END_ARRAY) {
           plans.add(readPlan(document, parser, reader, airspace, importErrors));

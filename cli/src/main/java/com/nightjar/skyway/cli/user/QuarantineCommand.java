@@ -48,7 +48,7 @@ public final class QuarantineCommand implements Callable<Integer> {
       if (id == null) {
         client
             .listQuarantineQueue()
-            .forEach(entry -> output.printAnswer(entry, PlanText.describeListed(entry)));
+            .forEach(entry -> output.printResponse(entry, PlanText.describeListed(entry)));
       } else {
         ReviewAnswer answer =
             client.reviewPlan(
@@ -62,10 +62,10 @@ public final class QuarantineCommand implements Callable<Integer> {
           lines.addAll(
               PlanText.describeInactive(
                   revision.id(), "revision", replacement, revision.current()));
-          output.printAnswer(answer, lines);
+          output.printResponse(answer, lines);
           return Output.EXIT_NOT_ADMITTED;
         }
-        output.printAnswer(answer, lines);
+        output.printResponse(answer, lines);
         return answer.revision() == null
             ? CommandLine.ExitCode.OK
             : Output.getExitCode(answer.revision().status());

@@ -24,12 +24,12 @@ public final class StatusCommand implements Callable<Integer> {
     try (SkywayClient client = connection.openClient()) {
       selector
           .readPlans(client, connection)
-          .forEach(answer -> output.printAnswer(answer, describeAnswer(answer)));
+          .forEach(answer -> output.printResponse(answer, describeResponse(answer)));
     }
     return CommandLine.ExitCode.OK;
   }
 
-  private static List<String> describeAnswer(PlanAnswer answer) {
+  private static List<String> describeResponse(PlanAnswer answer) {
     Plan plan = answer.plan();
     String label = plan == null ? "" : PlanText.formatLabel(plan.operator(), plan.reference());
     List<String> lines =

@@ -1,13 +1,13 @@
 package com.nightjar.skyway.cli.user;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.CheckAnswer;
 import com.nightjar.skyway.api.ClosedArea;
 import com.nightjar.skyway.api.ConflictAnswer;
 import com.nightjar.skyway.api.ErrorAnswer;
 import com.nightjar.skyway.api.FlightAnswer;
 import com.nightjar.skyway.api.PlanStatus;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.cli.ConnectionOptions;
 import com.nightjar.skyway.cli.UsageException;
@@ -148,7 +148,7 @@ public final class SubmitCommand implements Callable<Integer> {
         }
       }
       Report report = reports.remove().join();
-      output.printAnswer(report.json(), report.lines());
+      output.printResponse(report.json(), report.lines());
       hasExclusion |= report.json().has("conflict") && !isDryRun;
       worstRank = Math.max(worstRank, EXIT_CODE_ORDER.indexOf(report.exitCode()));
     } while (!reports.isEmpty() || (!unsentPlans.isEmpty() && !isStopped.get()));
@@ -247,7 +247,7 @@ public final class SubmitCommand implements Callable<Integer> {
   }
 
   private static ObjectNode createJson(Plan plan, Object answer) {
-    return AnswerJson.MAPPER
+    return ResponseJson.MAPPER
         .<ObjectNode>valueToTree(answer)
         .put("operator", plan.operator())
         .put("reference", plan.reference());

@@ -1,7 +1,7 @@
 package com.nightjar.skyway.cli.user;
 
-import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.ConfigurationAnswer;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.api.SuspensionJson;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.membership.ProvisionalSuspensions;
@@ -90,7 +90,7 @@ final class SuspensionChange {
   /** Returns how many nodes have stored the successor of {@code entry}. */
   private int sendEntry(ProvisionalSuspensions.Entry entry, boolean isSuspended) {
     return callNodes(
-            AnswerJson.formatAnswer(
+            ResponseJson.formatResponse(
                 new ProvisionalSuspensions.Entry(operator, entry.version() + 1, isSuspended)))
         .size();
   }

@@ -43,7 +43,7 @@ public final class WatchCommand implements Callable<Integer> {
       while (eventCount < maxEventCount) {
         FeedEvent event = Objects.requireNonNull(feed.takeEvent());
         if (event.plan() != null) {
-          output.printAnswer(event, describeEvent(event, event.plan()));
+          output.printResponse(event, describeEvent(event, event.plan()));
           eventCount++;
         }
       }

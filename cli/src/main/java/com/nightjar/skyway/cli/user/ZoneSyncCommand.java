@@ -109,7 +109,7 @@ final class ZoneSyncCommand implements Callable<Integer> {
 
   private void printChange(ZoneSync.Change change, @Nullable SubmitAnswer answer) {
     String reference = change.plan().reference();
-    output.printAnswer(
+    output.printResponse(
         ZoneSyncAnswer.Entry.of(change, answer),
         List.of(
             "%-8s %s  %s"

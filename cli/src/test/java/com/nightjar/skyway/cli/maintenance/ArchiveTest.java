@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nightjar.skyway.api.AirspaceJson;
-import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.LayoutStep;
 import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.ListingAnswer;
 import com.nightjar.skyway.api.PlanStatus;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.api.StubPageAnswer;
 import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.client.SkywayClient;
@@ -70,7 +70,7 @@ class ArchiveTest extends ArchiveFixture {
           .contains("Archived 3 plans", "r0-0 has freed", "r1-0 has freed", "r2-0 has freed");
 
       assertThat(runArchive(0, 50)).contains("Archived 0 plans");
-      assertAnswersAfterFirstArchive(source);
+      assertResponsesAfterFirstArchive(source);
       assertThat(runInquiry(1, 98)).contains("only in the archive");
       assertThat(runInquiry(0, 45)).contains("boundary");
       assertThat(runInquiry(0, 98, "--archive=" + archive, "--held")).contains("flown");
@@ -114,7 +114,7 @@ class ArchiveTest extends ArchiveFixture {
     try (TestCluster target = restoreCluster("target", "backups", 1, 2)) {
       assertThat(target.client.readState().digest()).isEqualTo(digest);
       assertThat(target.client.readState().admitted()).isEqualTo(6);
-      assertAnswersAfterFirstArchive(target);
+      assertResponsesAfterFirstArchive(target);
     }
   }
 
@@ -245,7 +245,7 @@ class ArchiveTest extends ArchiveFixture {
   @Execution(ExecutionMode.SAME_THREAD)
   void archivesPlansWhoseIdsHaveAnEarlierDefaultNoise() throws Exception {
     Airspace earlier =
-        AirspaceJson.parseAirspace(AnswerJson.formatAnswer(Map.of("default_noise_db", 75)));
+        AirspaceJson.parseAirspace(ResponseJson.formatResponse(Map.of("default_noise_db", 75)));
     List<Reservation> reservations = createFlight("any", 3, createWindow(60)).reservations();
     for (int noiseDb : List.of(70, 75)) {
       history.addPlan(
@@ -354,7 +354,7 @@ class ArchiveTest extends ArchiveFixture {
       client.callNode(
           layout.topology().nodes().getFirst(),
           LayoutStep.PATH,
-          AnswerJson.formatAnswer(LayoutStep.createPreparation(outdated)),
+          ResponseJson.formatResponse(LayoutStep.createPreparation(outdated)),
           Object.class);
       while (!client
           .readJson(LayoutStep.PATH, ClusterLayouts.class)
@@ -366,7 +366,7 @@ class ArchiveTest extends ArchiveFixture {
       assertThat(runOnSource(0, "layout", "change", "--partitions=2"))
           .contains("The change is complete");
       assertThat(client.readState().admitted()).isEqualTo(5);
-      assertAnswersAfterFirstArchive(source);
+      assertResponsesAfterFirstArchive(source);
     }
   }
 
@@ -389,7 +389,7 @@ class ArchiveTest extends ArchiveFixture {
         .status();
   }
 
-  private void assertAnswersAfterFirstArchive(TestCluster cluster) throws IOException {
+  private void assertResponsesAfterFirstArchive(TestCluster cluster) throws IOException {
     SkywayClient client = cluster.client;
     String through = Positions.formatPosition(booking.position());
     assertThat(client.submitPlan(flown.plan().decodePlan()))

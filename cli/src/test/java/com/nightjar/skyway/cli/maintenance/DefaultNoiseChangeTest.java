@@ -3,8 +3,8 @@ package com.nightjar.skyway.cli.maintenance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.PlanStatus;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.client.InactivePlanException;
 import com.nightjar.skyway.model.Constraint;
@@ -120,7 +120,7 @@ class DefaultNoiseChangeTest {
         "--airspace="
             + Files.write(
                 directory.resolve("airspace.json"),
-                AnswerJson.formatAnswer(Map.of("default_noise_db", newNoiseDb))),
+                ResponseJson.formatResponse(Map.of("default_noise_db", newNoiseDb))),
         "--output=" + directory.resolve(newNoiseDb + "/cluster"),
         "--output-data-root=" + directory.resolve(newNoiseDb + "/data"));
     return new TestCluster(directory.resolve(String.valueOf(newNoiseDb)), "");

@@ -3,8 +3,8 @@ package com.nightjar.skyway.cli.maintenance;
 import static com.nightjar.skyway.cli.maintenance.TestCluster.writeTopology;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.ListedPlan;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.api.StateAnswer;
 import com.nightjar.skyway.cli.CommandResult;
 import com.nightjar.skyway.cli.SkywayCommand;
@@ -352,11 +352,11 @@ class EveryCommandTest {
   }
 
   private static String parseId(String answer) throws IOException {
-    return AnswerJson.MAPPER.readTree(answer).get("id").asText();
+    return ResponseJson.MAPPER.readTree(answer).get("id").asText();
   }
 
   private void writeJson(String fileName, Object value) throws IOException {
-    Files.write(directory.resolve(fileName), AnswerJson.formatAnswer(value));
+    Files.write(directory.resolve(fileName), ResponseJson.formatResponse(value));
   }
 
   private static String formatOutputs(String name) {

@@ -7,9 +7,9 @@ import static com.nightjar.skyway.cli.maintenance.TestCluster.writeTopology;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.api.AirspaceJson;
-import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.FeedEvent;
 import com.nightjar.skyway.api.ListedPlan;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.client.Feed;
 import com.nightjar.skyway.client.SkywayClient;
@@ -143,10 +143,11 @@ class RemovedPlanTest extends ArchiveFixture {
       Topology.Node node = source.cluster.getTopology().nodes().getFirst();
       assertThat(
               owner
-                  .callNode(node, "/v1/plans", AnswerJson.formatAnswer(flight), SubmitAnswer.class)
+                  .callNode(
+                      node, "/v1/plans", ResponseJson.formatResponse(flight), SubmitAnswer.class)
                   .replacedBy())
           .isEqualTo(PlanId.REDACTED);
-      byte[] firstCap = AnswerJson.formatAnswer(chain.getFirst().plan().decodePlan());
+      byte[] firstCap = ResponseJson.formatResponse(chain.getFirst().plan().decodePlan());
       assertThat(source.client.callNode(node, "/v1/plans", firstCap, SubmitAnswer.class).current())
           .isEqualTo(chain.getLast().getId());
     }

@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.nightjar.skyway.analysis.order.PartialOrder;
-import com.nightjar.skyway.api.AnswerJson;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.cli.CommandResult;
 import com.nightjar.skyway.cli.dev.LocalCluster;
@@ -92,7 +92,7 @@ class AnalysisCommandsTest {
     assertThat(exclusion.output())
         .contains("3 flights make 61.8 dB, the cap is 61", ANSWERS.getFirst().id().toString());
     String output = runOnNode(0, "explain", "--json", ANSWERS.get(1).id().toString()).output();
-    JsonNode json = AnswerJson.MAPPER.readTree(output);
+    JsonNode json = ResponseJson.MAPPER.readTree(output);
     assertThat(json.at("/certificate/worst_case_units").asLong()).isPositive();
     assertThat(json.at("/applied_set/through").asText()).isNotEmpty();
   }
@@ -102,7 +102,7 @@ class AnalysisCommandsTest {
     List<String> outputs =
         IntStream.range(0, 3).mapToObj(index -> runOnNode(index, "order").output()).toList();
     assertThat(outputs).containsOnly(outputs.getFirst());
-    PartialOrder order = AnswerJson.MAPPER.readValue(outputs.getFirst(), PartialOrder.class);
+    PartialOrder order = ResponseJson.MAPPER.readValue(outputs.getFirst(), PartialOrder.class);
     assertThat(order.plans()).hasSize(4);
     assertThat(order.edges()).hasSize(3).allMatch(edge -> edge.to().equals(ANSWERS.get(3).id()));
   }
@@ -133,7 +133,7 @@ class AnalysisCommandsTest {
     assertThat(runCommand("certificates").output())
         .containsPattern("reserve +freeze +when_disjoint");
     String output = runCommand("certificates", "--json").output();
-    assertThat(AnswerJson.MAPPER.readTree(output).get("certificates")).hasSize(21);
+    assertThat(ResponseJson.MAPPER.readTree(output).get("certificates")).hasSize(21);
   }
 
   /** The session file makes every node reflect the submitted plans. */

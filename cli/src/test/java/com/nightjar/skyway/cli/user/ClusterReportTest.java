@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.nightjar.skyway.api.AnswerJson;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.cli.dev.LocalCluster;
 import com.nightjar.skyway.model.Topology;
 import java.util.ArrayList;
@@ -107,9 +107,9 @@ class ClusterReportTest {
 
   /** Each row has one serving node's observations of all streams, in milliseconds. */
   private static ClusterReport createReport(int[][] delaysMillis) {
-    List<ClusterReport.Answer> answers = new ArrayList<>();
+    List<ClusterReport.NodeResponse> answers = new ArrayList<>();
     for (int[] row : delaysMillis) {
-      ObjectNode status = AnswerJson.MAPPER.createObjectNode().put("serving", true);
+      ObjectNode status = ResponseJson.MAPPER.createObjectNode().put("serving", true);
       ArrayNode streams = status.putObject("replication").putArray("streams");
       for (int delayMillis : row) {
         streams
@@ -117,7 +117,7 @@ class ClusterReportTest {
             .put("is_owner_timely", delayMillis != UNREACHABLE)
             .put("watermark_lag_micros", delayMillis * 1000);
       }
-      answers.add(new ClusterReport.Answer(TOPOLOGY.nodes().get(answers.size()), status, ""));
+      answers.add(new ClusterReport.NodeResponse(TOPOLOGY.nodes().get(answers.size()), status, ""));
     }
     return ClusterReport.createReport(TOPOLOGY, answers);
   }

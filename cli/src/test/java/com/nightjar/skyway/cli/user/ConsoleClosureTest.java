@@ -79,7 +79,7 @@ final class ConsoleClosureTest {
   void givesARetriedClosureItsWholeDuration(int minutes) throws Exception {
     shiftBrowserClock(-600);
     browser.driver.executeScript(
-        "faults = { serviceShiftMicros: -600e6, onAnswer: () => Promise.reject() }");
+        "faults = { serviceShiftMicros: -600e6, onResponse: () => Promise.reject() }");
     browser.enterText("#closure-minutes", String.valueOf(minutes));
     closeArea("fire", "Freeze of 37 cells");
     browser.waitForText("#closure-outcome", "The outcome is unknown");
@@ -115,20 +115,20 @@ final class ConsoleClosureTest {
 
   @Test
   void reportsAFailureAfterAClickOnTheMap() throws Exception {
-    closeAreaAndDelayAnswer();
+    closeAreaAndDelayResponse();
     new Actions(browser.driver).moveToElement(browser.findElement("#map"), 90, 0).click().perform();
-    browser.evaluateScript("faults.loseAnswer()");
+    browser.evaluateScript("faults.loseResponse()");
     browser.waitForText("#closure-outcome", "The outcome is unknown");
-    browser.evaluateScript("faults.onAnswer = undefined");
+    browser.evaluateScript("faults.onResponse = undefined");
     assertThat(browser.waitForText("#closure-outcome", "Closed:")).doesNotContain("unknown");
   }
 
   @Test
   void reportsAFailureOnAnotherPage() throws Exception {
-    closeAreaAndDelayAnswer();
+    closeAreaAndDelayResponse();
     browser.driver.findElement(By.linkText("Plans")).click();
     browser.waitForText("main", "Find a plan");
-    browser.evaluateScript("setTimeout(faults.loseAnswer)");
+    browser.evaluateScript("setTimeout(faults.loseResponse)");
     browser.acceptDialog("The outcome is unknown");
   }
 
@@ -514,16 +514,16 @@ final class ConsoleClosureTest {
     browser.acceptDialog(expectedQuestion);
   }
 
-  private static void closeAreaAndDelayAnswer() throws InterruptedException {
+  private static void closeAreaAndDelayResponse() throws InterruptedException {
     browser.driver.executeScript(
         """
-        faults.onAnswer = () => new Promise((_, reject) => {
-          faults.loseAnswer = reject;
-          faults.onAnswer = () => Promise.reject();
+        faults.onResponse = () => new Promise((_, reject) => {
+          faults.loseResponse = reject;
+          faults.onResponse = () => Promise.reject();
         });
         """);
     closeArea("fire", "Freeze of 37 cells");
-    browser.waitForScript("Boolean(faults.loseAnswer)", "true");
+    browser.waitForScript("Boolean(faults.loseResponse)", "true");
   }
 
   private static void waitForFiling() throws InterruptedException {

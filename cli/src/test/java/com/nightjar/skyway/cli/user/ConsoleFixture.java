@@ -120,7 +120,7 @@ final class ConsoleFixture {
             return Response.json({ ...recovery, service_time: new Date(millis) });
           }
           if (url.startsWith("/v1/closures?")) {
-            await faults.onAnswer?.();
+            await faults.onResponse?.();
           }
           return response;
         };

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.Timestamp;
 import com.nightjar.skyway.api.AirspaceJson;
 import com.nightjar.skyway.api.AlternativesAnswer;
-import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.AreaRequest;
 import com.nightjar.skyway.api.ClearanceAnswer;
 import com.nightjar.skyway.api.ClosedArea;
@@ -16,6 +15,7 @@ import com.nightjar.skyway.api.ListingAnswer;
 import com.nightjar.skyway.api.OccupancyAnswer;
 import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.api.PlanStatus;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.api.Review;
 import com.nightjar.skyway.api.ReviewAnswer;
 import com.nightjar.skyway.api.SubmitAnswer;
@@ -105,7 +105,7 @@ class DailyWorkClusterTest {
                 "plan",
                 Map.of("operator", "pilot", "reference", "route"),
                 "coordinates",
-                AnswerJson.MAPPER.readTree(route),
+                ResponseJson.MAPPER.readTree(route),
                 "start",
                 start,
                 "altitude_m",
@@ -511,7 +511,7 @@ class DailyWorkClusterTest {
       throws Exception {
     HttpResponse<String> response = sendRequest(operator, target, body);
     assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
-    return AnswerJson.MAPPER.readValue(response.body(), type);
+    return ResponseJson.MAPPER.readValue(response.body(), type);
   }
 
   /** Sends to the next node, without a session. A null {@code body} makes a GET request. */
@@ -526,7 +526,7 @@ class DailyWorkClusterTest {
           HttpRequest.BodyPublishers.ofByteArray(
               body instanceof AreaRequest area
                   ? area.formatArea()
-                  : AnswerJson.formatAnswer(body)));
+                  : ResponseJson.formatResponse(body)));
     }
     return http.send(request.build(), HttpResponse.BodyHandlers.ofString());
   }

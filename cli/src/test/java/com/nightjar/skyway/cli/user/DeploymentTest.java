@@ -226,15 +226,15 @@ final class DeploymentTest {
         }
       }
       try {
-        waitForAnswers();
+        waitForResponses();
         cluster.nodes.getProcess(name).requestStop();
         cluster.nodes.getProcess(name).waitForExit();
         assertThat(Files.readAllLines(cluster.nodes.getLogFile(name)).getLast())
             .contains("stopped");
-        waitForAnswers();
+        waitForResponses();
         cluster.nodes.startNode(name);
         cluster.nodes.waitUntilHealthy();
-        waitForAnswers();
+        waitForResponses();
       } finally {
         isSending.set(false);
       }
@@ -254,7 +254,7 @@ final class DeploymentTest {
     }
   }
 
-  private void waitForAnswers() throws InterruptedException {
+  private void waitForResponses() throws InterruptedException {
     answers.drainPermits();
     assertThat(answers.tryAcquire(PHASE_PLAN_COUNT, 1, TimeUnit.MINUTES)).isTrue();
   }

@@ -135,7 +135,7 @@ class ExitCodeClusterTest {
     Plan flight = createAirborneFlight(latitude);
     clients.submitPlan(flight);
     String[] command = {"amend", "--reference=a", "--operator=" + flight.operator(), change};
-    runWithLostAnswer(flight.operator(), command);
+    runWithLostResponse(flight.operator(), command);
     SubmissionProxy proxy = clients.createProxy(flight.operator(), _ -> {});
 
     assertThat(proxy.runCommand(command).exitCode()).isZero();
@@ -164,7 +164,7 @@ class ExitCodeClusterTest {
   void repeatedDeclarationLeavesOneFreeze() throws Exception {
     Plan flight = createAirborneFlight(45);
     String[] command = {"declare", clients.submitPlan(flight).id().toString(), "--at=45,-100"};
-    runWithLostAnswer(flight.operator(), command);
+    runWithLostResponse(flight.operator(), command);
 
     assertThat(cluster.runAs(flight.operator(), command).exitCode()).isZero();
 
@@ -183,7 +183,7 @@ class ExitCodeClusterTest {
       "--end=+10m",
       "--session-file=" + directory.resolve("sessions")
     };
-    runWithLostAnswer(flight.operator(), command);
+    runWithLostResponse(flight.operator(), command);
 
     // The repetition starts in a later slot.
     CommandResult result =
@@ -304,7 +304,7 @@ class ExitCodeClusterTest {
   }
 
   /** Returns in a later second, so that a relative time has another value in the next run. */
-  private static void runWithLostAnswer(String operator, String... command) throws Exception {
+  private static void runWithLostResponse(String operator, String... command) throws Exception {
     SubmissionProxy proxy =
         clients.createProxy(
             operator,

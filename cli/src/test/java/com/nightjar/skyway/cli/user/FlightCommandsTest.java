@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.ClearanceAnswer;
 import com.nightjar.skyway.api.PlanAnswer;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.cli.CommandResult;
 import com.nightjar.skyway.client.FlightCoordinates;
 import com.nightjar.skyway.client.InactivePlanException;
@@ -250,7 +250,7 @@ class FlightCommandsTest {
               .convertFlight(
                   new FlightCoordinates(
                       fields,
-                      AnswerJson.MAPPER.readTree(formatRoute(34)),
+                      ResponseJson.MAPPER.readTree(formatRoute(34)),
                       Instant.now().plusSeconds(600),
                       null,
                       45.0,
@@ -309,7 +309,7 @@ class FlightCommandsTest {
   }
 
   private static Plan readPlan(String id) throws IOException {
-    return AnswerJson.MAPPER
+    return ResponseJson.MAPPER
         .readValue(runCommand(0, "authority", "status", id).output(), PlanAnswer.class)
         .plan();
   }

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.FlightAnswer;
 import com.nightjar.skyway.api.ListedPlan;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.cli.CommandResult;
 import com.nightjar.skyway.client.ClientConfig;
 import com.nightjar.skyway.client.SkywayClient;
@@ -188,7 +188,7 @@ class HubClusterTest extends AbstractFlightClusterTest {
 
       // The route takes 56 s, and the climb and descent 200 s or 40 s.
       assertThat(results.subList(0, 2))
-          .map(result -> PlanId.parseAnswerId(result.getFlight().getVerdict().getId()))
+          .map(result -> PlanId.parseResponseId(result.getFlight().getVerdict().getId()))
           .map(id -> PlanSize.countSlots(authority.readPlan(id).plan().findFlightWindow(), 60))
           .containsExactly(5L, 2L);
       assertThat(results.getLast().getError().getMessage()).contains("climb_mps is 0");
@@ -220,7 +220,7 @@ class HubClusterTest extends AbstractFlightClusterTest {
         .callNode(
             cluster.cluster.getTopology().nodes().getFirst(),
             "/v1/flights/batch" + query,
-            AnswerJson.formatAnswer(Map.of("flights", flights)),
+            ResponseJson.formatResponse(Map.of("flights", flights)),
             JsonNode.class);
   }
 

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.Timestamp;
-import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.FlightAnswer;
 import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.PlanReader;
 import com.nightjar.skyway.api.PlanStatus;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.cli.CommandResult;
 import com.nightjar.skyway.client.FlightCoordinates;
@@ -181,9 +181,15 @@ class LargePlanClusterTest {
     FlightAnswer answer =
         postJson(
             "/v1/flights",
-            AnswerJson.formatAnswer(
+            ResponseJson.formatResponse(
                 new FlightCoordinates(
-                    header, AnswerJson.MAPPER.readTree(coordinates), start, end, 90.0, 20.0, null)),
+                    header,
+                    ResponseJson.MAPPER.readTree(coordinates),
+                    start,
+                    end,
+                    90.0,
+                    20.0,
+                    null)),
             FlightAnswer.class);
     assertThat(PlanSize.countTriples(answer.plan().reservations(), client.getAirspace()))
         .isGreaterThan(10_000);

@@ -3,12 +3,12 @@ package com.nightjar.skyway.cli.user;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.ClearanceAnswer;
 import com.nightjar.skyway.api.ClosedArea;
 import com.nightjar.skyway.api.FeedEvent;
 import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.PlanStatus;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.cli.CommandResult;
 import com.nightjar.skyway.client.Feed;
@@ -160,7 +160,7 @@ class PermitClusterTest extends AbstractFlightClusterTest {
     try (SkywayClient rival = SkywayClient.connect(cluster.createConfig("rival", 0))) {
       List<ListedPlan> visible = rival.listAreaHistory(getCells(14), window, false);
       assertThat(visible).hasSizeGreaterThan(1);
-      assertThat(new String(AnswerJson.formatAnswer(visible), StandardCharsets.UTF_8))
+      assertThat(new String(ResponseJson.formatResponse(visible), StandardCharsets.UTF_8))
           .doesNotContain("N123AB", "555 0100");
     }
   }

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.ListingAnswer;
 import com.nightjar.skyway.api.PlanAnswer;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.cli.CommandResult;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.CellSet;
@@ -349,7 +349,7 @@ class RepeatedClosureClusterTest {
             .callNode(
                 cluster.cluster.getTopology().nodes().getFirst(),
                 "/v1/active-plans?kind=constraints&consistency=latest",
-                AnswerJson.formatAnswer(
+                ResponseJson.formatResponse(
                     Map.of(
                         "cells",
                         List.of(Cells.formatCell(cells.getCell(0))),
@@ -370,7 +370,7 @@ class RepeatedClosureClusterTest {
         .callNode(
             cluster.cluster.getTopology().nodes().get(nodeIndex),
             "/v1/closures?as_of=" + asOf,
-            AnswerJson.formatAnswer(plan),
+            ResponseJson.formatResponse(plan),
             PlanAnswer.class);
   }
 

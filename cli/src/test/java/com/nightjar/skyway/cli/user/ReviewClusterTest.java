@@ -3,10 +3,10 @@ package com.nightjar.skyway.cli.user;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.ListingAnswer;
 import com.nightjar.skyway.api.PlanStatus;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.api.ReviewAnswer;
 import com.nightjar.skyway.api.StateAnswer;
 import com.nightjar.skyway.api.SubmitAnswer;
@@ -87,7 +87,7 @@ class ReviewClusterTest {
             authority.callNode(
                 cluster.cluster.getTopology().nodes().getFirst(),
                 "/v1/plans/" + entryId + "/review",
-                AnswerJson.formatAnswer(Map.of("action", "revise", "plan", revision)),
+                ResponseJson.formatResponse(Map.of("action", "revise", "plan", revision)),
                 ReviewAnswer.class))
         .hasMessageContaining("its quota is");
 

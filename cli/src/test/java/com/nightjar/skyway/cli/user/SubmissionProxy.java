@@ -1,11 +1,11 @@
 package com.nightjar.skyway.cli.user;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.ErrorAnswer;
 import com.nightjar.skyway.api.JsonInput;
 import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.api.PlanReader;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.cli.CommandResult;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.Amendments;
@@ -30,13 +30,13 @@ import java.util.stream.Stream;
  *
  * @param beforeSubmission runs before a plan is forwarded. Its {@link RequestException} is the
  *     answer
- * @param rewriteAnswer changes the answer to a request, given its path and query
+ * @param rewriteResponse changes the answer to a request, given its path and query
  */
 record SubmissionProxy(
     SkywayClient client,
     Topology.Node node,
     Consumer<Plan> beforeSubmission,
-    BiFunction<String, JsonNode, JsonNode> rewriteAnswer) {
+    BiFunction<String, JsonNode, JsonNode> rewriteResponse) {
   private static final String INJECTED_MESSAGE = "injected failure";
 
   SubmissionProxy(SkywayClient client, Topology.Node node, Consumer<Plan> beforeSubmission) {
@@ -87,7 +87,7 @@ record SubmissionProxy(
                 PlanId.parseId(exchange.getRequestURI().getPath().split("/", -1)[3]), body));
       }
       String target = exchange.getRequestURI().toString();
-      answer = rewriteAnswer.apply(target, client.callNode(node, target, body, JsonNode.class));
+      answer = rewriteResponse.apply(target, client.callNode(node, target, body, JsonNode.class));
     } catch (RequestException error) {
       statusCode = error.getCode().getHttpStatus();
       answer = ErrorAnswer.of(error);
@@ -98,7 +98,7 @@ record SubmissionProxy(
     }
     try (exchange) {
       exchange.sendResponseHeaders(statusCode, 0);
-      exchange.getResponseBody().write(AnswerJson.formatAnswer(answer));
+      exchange.getResponseBody().write(ResponseJson.formatResponse(answer));
     }
   }
 

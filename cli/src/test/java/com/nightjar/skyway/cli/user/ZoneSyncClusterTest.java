@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
-import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.FeedEvent;
 import com.nightjar.skyway.api.ListedPlan;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.api.ZoneSync;
 import com.nightjar.skyway.api.ZoneSyncAnswer;
 import com.nightjar.skyway.cli.CommandResult;
@@ -197,7 +197,7 @@ class ZoneSyncClusterTest extends AbstractFlightClusterTest {
     assertThat(listActions(postSync("http", formatZones("a0 b1 c2"))))
         .containsExactly("add a", "add b", "add c");
     assertThat(listActions(runSync("http", formatZones("a0 b1 c2")))).isEmpty();
-    String text = AnswerJson.MAPPER.writeValueAsString(formatZones("a3 c2"));
+    String text = ResponseJson.MAPPER.writeValueAsString(formatZones("a3 c2"));
 
     ZoneSyncAnswer dryRun = postSync("http", text + ", \"dry_run\": true");
     ZoneSyncAnswer truncated = postSync("http", text + ", \"max_cancellations\": 0");

@@ -34,7 +34,7 @@ final class RandomReader {
   private static final long READ_RETENTION =
       Positions.createPosition(Engine.READ_RETENTION_MICROS, 0);
 
-  private record Check(long position, Consumer<SerialRule> compareAnswer) {}
+  private record Check(long position, Consumer<SerialRule> compareResponse) {}
 
   private final RandomRegion region;
   private final RandomHistory history;
@@ -81,7 +81,7 @@ final class RandomReader {
         Entry entry = entries.removeFirst();
         serialRule.applyPlan(entry.plan(), entry.position());
       }
-      check.compareAnswer().accept(serialRule);
+      check.compareResponse().accept(serialRule);
     }
   }
 

@@ -22,7 +22,7 @@ public record PlanId(long prefix, long hashHigh, long hashLow) implements Compar
   private static final int TEXT_LENGTH = 48;
 
   /** Parses an id of an answer, which may be {@link #REDACTED}. */
-  public static PlanId parseAnswerId(String text) {
+  public static PlanId parseResponseId(String text) {
     return text.equals(REDACTED_TEXT) ? REDACTED : parseId(text);
   }
 

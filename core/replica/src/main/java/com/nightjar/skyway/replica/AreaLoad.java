@@ -12,7 +12,7 @@ import java.util.List;
  */
 public record AreaLoad(List<OccupancyEntry> entries, boolean mayBeClosed) {
   public static AreaLoad readFrom(BinaryReader reader) {
-    List<OccupancyEntry> entries = new PackedEntries();
+    List<OccupancyEntry> entries = new PackedOccupancy();
     for (int count = reader.readCount(); count > 0; count--) {
       entries.add(OccupancyEntry.readFrom(reader));
     }
@@ -25,7 +25,7 @@ public record AreaLoad(List<OccupancyEntry> entries, boolean mayBeClosed) {
 
   /** Merges the answers of two partitions in the order of their cells. */
   public AreaLoad mergeLoad(AreaLoad other) {
-    List<OccupancyEntry> merged = new PackedEntries();
+    List<OccupancyEntry> merged = new PackedOccupancy();
     int index = 0;
     for (OccupancyEntry entry : other.entries) {
       while (index < entries.size() && entries.get(index).cell() < entry.cell()) {

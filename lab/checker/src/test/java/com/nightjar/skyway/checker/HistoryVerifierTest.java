@@ -224,13 +224,13 @@ final class HistoryVerifierTest {
 
   @Test
   void detectsChangedStatus() {
-    setAnswer(OVER_CAPACITY, 40, Verdict.ADMITTED);
+    setResponse(OVER_CAPACITY, 40, Verdict.ADMITTED);
     assertViolations(Violation.CHANGED_VERDICT);
   }
 
   @Test
   void detectsChangedPosition() {
-    setAnswer(DISTANT, 29, Verdict.ADMITTED);
+    setResponse(DISTANT, 29, Verdict.ADMITTED);
     assertViolations(Violation.CHANGED_VERDICT);
   }
 
@@ -472,7 +472,7 @@ final class HistoryVerifierTest {
             exchange, old.id(), old.session(), old.position(), old.verdict()));
   }
 
-  private void setAnswer(int index, long position, Verdict verdict) {
+  private void setResponse(int index, long position, Verdict verdict) {
     HistoryEntry.Submission old = getSubmission(index);
     history.set(
         index,
@@ -482,7 +482,7 @@ final class HistoryVerifierTest {
   private void setVerdict(int index, Verdict verdict) {
     DecidedPlan old = listing.get(index);
     listing.set(index, new DecidedPlan(old.plan(), old.position(), verdict, old.evidence()));
-    setAnswer(index, old.position(), verdict);
+    setResponse(index, old.position(), verdict);
   }
 
   private Findings verifyHistory(Duration clockSkew) {

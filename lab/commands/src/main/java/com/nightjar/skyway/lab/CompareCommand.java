@@ -1,6 +1,6 @@
 package com.nightjar.skyway.lab;
 
-import com.nightjar.skyway.api.AnswerJson;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.bench.baseline.BaselineNode;
 import com.nightjar.skyway.bench.cluster.SystemUnderTest;
 import com.nightjar.skyway.bench.compare.LatencyChart;
@@ -187,7 +187,7 @@ final class CompareCommand implements Callable<Integer> {
                 launch.describeMachine(),
                 workload.durationSeconds(),
                 warmUpSeconds);
-    AnswerJson.MAPPER
+    ResponseJson.MAPPER
         .writerWithDefaultPrettyPrinter()
         .writeValue(
             launch.getOutputDirectory().resolve("results.json").toFile(),

@@ -1,6 +1,6 @@
 package com.nightjar.skyway.lab;
 
-import com.nightjar.skyway.api.AnswerJson;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.bench.cluster.ProcessCluster;
 import com.nightjar.skyway.bench.features.CallTimer;
 import com.nightjar.skyway.bench.features.ClientInterface;
@@ -101,7 +101,9 @@ final class FeaturesCommand implements Callable<Integer> {
       }
     }
     if (summaryFile != null) {
-      AnswerJson.MAPPER.writerWithDefaultPrettyPrinter().writeValue(summaryFile.toFile(), results);
+      ResponseJson.MAPPER
+          .writerWithDefaultPrettyPrinter()
+          .writeValue(summaryFile.toFile(), results);
     }
     return 0;
   }

@@ -3,9 +3,9 @@ package com.nightjar.skyway.lab;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.LayoutStep;
 import com.nightjar.skyway.api.PlanStatus;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.bench.load.TargetCluster;
 import com.nightjar.skyway.cli.CommandResult;
 import com.nightjar.skyway.client.ClientConfig;
@@ -73,7 +73,7 @@ final class LayoutChangeClusterTest {
           .hasMessageContaining("is not a prepared successor");
     }
     String token = target.security().ordinaryTokenIssuer().apply("acme");
-    byte[] step = AnswerJson.formatAnswer(LayoutStep.createDrain(UUID.randomUUID()));
+    byte[] step = ResponseJson.formatResponse(LayoutStep.createDrain(UUID.randomUUID()));
     try (SkywayClient client = SkywayClient.connect(config.withToken(() -> token))) {
       Topology.Node node = target.topology().nodes().getFirst();
       assertThatThrownBy(() -> client.callNode(node, LayoutStep.PATH, step, Object.class))
@@ -177,7 +177,7 @@ final class LayoutChangeClusterTest {
           """
               .formatted(
                   Instant.ofEpochSecond(startSeconds), Instant.ofEpochSecond(startSeconds + 60));
-      Plan plan = AnswerJson.MAPPER.readValue(closure, Plan.class);
+      Plan plan = ResponseJson.MAPPER.readValue(closure, Plan.class);
       assertThat(client.submitPlan(plan).status()).isEqualTo(PlanStatus.ADMITTED);
       assertThat(client.getCluster().topology().getShardCount()).isEqualTo(1);
     }

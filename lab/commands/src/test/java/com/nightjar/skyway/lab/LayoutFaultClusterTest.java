@@ -66,9 +66,9 @@ final class LayoutFaultClusterTest {
     Directories.deleteTree(cluster.getDataDirectory(firstName));
 
     cluster.startNode(firstName);
-    assertThat(readFirstAnswer(LayoutStep.PATH, ClusterLayouts.class).current().generation())
+    assertThat(readFirstResponse(LayoutStep.PATH, ClusterLayouts.class).current().generation())
         .isEqualTo(1);
-    String incarnation = readFirstAnswer("/v1/recovery", RecoveryAnswer.class).incarnation();
+    String incarnation = readFirstResponse("/v1/recovery", RecoveryAnswer.class).incarnation();
     try (SkywayClient client = connectToFirstNode()) {
       assertThatThrownBy(() ->
               client.submitStatement(getFirstNode(), new RecoveryStatement.NewCluster(incarnation)))
@@ -86,7 +86,7 @@ final class LayoutFaultClusterTest {
     assertThat(submitFlight("first")).isEqualTo(PlanStatus.ADMITTED);
     addRegions(0, Map.of(NEW_NODES, this::startAddedNodes));
     rebuildFirstNode(copy);
-    assertThat(readFirstAnswer(LayoutStep.PATH, ClusterLayouts.class).current().generation())
+    assertThat(readFirstResponse(LayoutStep.PATH, ClusterLayouts.class).current().generation())
         .isEqualTo(1);
     cluster.waitUntilHealthy();
     assertThat(submitFlight("rival")).isEqualTo(PlanStatus.EXCLUDED);
@@ -107,7 +107,7 @@ final class LayoutFaultClusterTest {
 
     RecoveryAnswer recovery;
     do {
-      recovery = readFirstAnswer("/v1/recovery", RecoveryAnswer.class);
+      recovery = readFirstResponse("/v1/recovery", RecoveryAnswer.class);
       assertThat(recovery.voting()).isFalse();
     } while (!recovery.detail().contains("skyway salvage"));
   }
@@ -128,7 +128,7 @@ final class LayoutFaultClusterTest {
 
     startAddedNodes();
     cluster.startNode(firstName);
-    while (!readFirstAnswer("/v1/recovery", RecoveryAnswer.class)
+    while (!readFirstResponse("/v1/recovery", RecoveryAnswer.class)
         .detail()
         .contains("none of them has run in this layout")) {
       Thread.sleep(200);
@@ -188,13 +188,13 @@ final class LayoutFaultClusterTest {
   void plansOtherPartitionsAfterInterruptedChangeHasCompleted() throws Exception {
     cluster.runLayoutCommand(
         1, Map.of("switching", INTERRUPT_COMMAND), "layout", "change", "--partitions", 2);
-    while (readFirstAnswer(LayoutStep.PATH, ClusterLayouts.class).successor() != null) {
+    while (readFirstResponse(LayoutStep.PATH, ClusterLayouts.class).successor() != null) {
       Thread.sleep(200);
     }
     assertThat(runCommand("layout", "change", "--partitions", 2, "--dry-run"))
         .isEqualTo("The change is complete.\n");
     runCommand("layout", "change", "--partitions", 1);
-    assertThat(readFirstAnswer(LayoutStep.PATH, ClusterLayouts.class).current().generation())
+    assertThat(readFirstResponse(LayoutStep.PATH, ClusterLayouts.class).current().generation())
         .isEqualTo(2);
   }
 
@@ -236,7 +236,7 @@ final class LayoutFaultClusterTest {
   }
 
   /** Returns the first node's first answer, once its API is open. */
-  private <T> T readFirstAnswer(String path, Class<T> type) throws Exception {
+  private <T> T readFirstResponse(String path, Class<T> type) throws Exception {
     while (true) {
       try (SkywayClient client = connectToFirstNode()) {
         return client.callNode(getFirstNode(), path, null, type);

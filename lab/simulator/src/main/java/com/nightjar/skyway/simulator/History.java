@@ -30,7 +30,7 @@ final class History {
     final long session;
     final long sendMicros;
     private final SimulatedCluster cluster;
-    private final Runnable onAnswer;
+    private final Runnable onResponse;
     private boolean isAbandoned;
     long receiveMicros;
     long receiveUnixMicros;
@@ -39,18 +39,18 @@ final class History {
     @Nullable RequestException error;
 
     private Exchange(
-        R request, long session, SimulatedCluster cluster, Consumer<Exchange<R, T>> onAnswer) {
+        R request, long session, SimulatedCluster cluster, Consumer<Exchange<R, T>> onResponse) {
       this.request = request;
       this.session = session;
       this.cluster = cluster;
-      this.onAnswer = () -> onAnswer.accept(this);
+      this.onResponse = () -> onResponse.accept(this);
       sendMicros = cluster.getLoop().getNowMicros();
       isAfterMajorityClockError = cluster.hasMajorityClockError();
     }
 
     @Override
     public void onResult(T newResult) {
-      result = recordAnswer() ? newResult : null;
+      result = recordResponse() ? newResult : null;
       if (newResult instanceof Acknowledgement acknowledgement
           && cluster.getGenerations().stream()
               .noneMatch(generation ->
@@ -64,7 +64,7 @@ final class History {
 
     @Override
     public void onError(RequestException newError) {
-      error = recordAnswer() ? newError : null;
+      error = recordResponse() ? newError : null;
     }
 
     boolean isAnswered() {
@@ -72,14 +72,14 @@ final class History {
     }
 
     /** Returns false if the client no longer waits. */
-    private boolean recordAnswer() {
+    private boolean recordResponse() {
       if (isAnswered()) {
         throw new IllegalStateException("a request was answered twice: " + request);
       }
       receiveMicros = cluster.getLoop().getNowMicros();
       receiveUnixMicros = cluster.getUnixMicros();
       isAfterMajorityClockError |= cluster.hasMajorityClockError();
-      cluster.getLoop().scheduleTask(0, onAnswer);
+      cluster.getLoop().scheduleTask(0, onResponse);
       return !isAbandoned;
     }
   }
@@ -103,21 +103,21 @@ final class History {
       Plan plan,
       long session,
       long waitMillis,
-      Consumer<Exchange<Submission, Acknowledgement>> onAnswer) {
+      Consumer<Exchange<Submission, Acknowledgement>> onResponse) {
     Airspace airspace = cluster.getAirspace().getAirspace();
     PlanValidator.validatePlan(plan, airspace);
     Submission submission =
         Submission.create(
             plan, PlanCodec.encodePlan(plan, airspace), airspace, session, waitMillis, true);
-    return sendSubmission(node, submission, onAnswer);
+    return sendSubmission(node, submission, onResponse);
   }
 
   Exchange<Submission, Acknowledgement> sendSubmission(
       SimulatedNode node,
       Submission submission,
-      Consumer<Exchange<Submission, Acknowledgement>> onAnswer) {
+      Consumer<Exchange<Submission, Acknowledgement>> onResponse) {
     Exchange<Submission, Acknowledgement> exchange =
-        new Exchange<>(submission, submission.session(), cluster, onAnswer);
+        new Exchange<>(submission, submission.session(), cluster, onResponse);
     submissions.add(exchange);
     cluster.addSentPlan(submission.encodedPlan().id());
     sendRequest(node, service -> service.submitPlan(submission, exchange), exchange);

@@ -29,7 +29,7 @@ final class TimeScheduleTest {
     Plan flight = script.createFlight(1, script.getCell(0), cell);
     Acknowledgement flightAnswer = script.submitPlan(node, flight);
     Plan cancellation = script.createCancellation(flightAnswer.id());
-    Acknowledgement cancellationAnswer = script.submitPlan(node, cancellation);
+    Acknowledgement cancellationResponse = script.submitPlan(node, cancellation);
     script.cluster.skipTime(3 * HOUR_MICROS);
     script.loop.runFor(8 * SECOND_MICROS);
     script.getNode(1, 2).crashNode();
@@ -41,8 +41,8 @@ final class TimeScheduleTest {
           .usingRecursiveComparison()
           .ignoringFields("replacedBy")
           .isEqualTo(flightAnswer);
-      assertThat(repetition.replacedBy()).isEqualTo(cancellationAnswer.id());
-      assertThat(script.submitPlan(other, cancellation)).isEqualTo(cancellationAnswer);
+      assertThat(repetition.replacedBy()).isEqualTo(cancellationResponse.id());
+      assertThat(script.submitPlan(other, cancellation)).isEqualTo(cancellationResponse);
     }
     assertThat(script.awaitError(script.sendPlan(node, script.createFlight(1, cell))))
         .isEqualTo(ErrorCode.INVALID_REQUEST);

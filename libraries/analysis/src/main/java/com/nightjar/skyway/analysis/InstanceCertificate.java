@@ -1,7 +1,7 @@
 package com.nightjar.skyway.analysis;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.nightjar.skyway.api.AnswerJson;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.Conflict;
@@ -86,8 +86,8 @@ public record InstanceCertificate(
   }
 
   private @Nullable String findDifference(InstanceCertificate expected) {
-    JsonNode actualFields = AnswerJson.MAPPER.valueToTree(this);
-    JsonNode expectedFields = AnswerJson.MAPPER.valueToTree(expected);
+    JsonNode actualFields = ResponseJson.MAPPER.valueToTree(this);
+    JsonNode expectedFields = ResponseJson.MAPPER.valueToTree(expected);
     return expectedFields
         .propertyStream()
         .filter(field -> !field.getValue().equals(actualFields.get(field.getKey())))

@@ -6,7 +6,7 @@ import static com.nightjar.skyway.model.TestPlans.createFlight;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.nightjar.skyway.api.AnswerJson;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.Evidence;
 import com.nightjar.skyway.model.Plan;
@@ -50,10 +50,10 @@ class InstanceCertificateTest {
     "path, '\"guarded\"'"
   })
   void rejectsChangeOfEachField(String fieldName, String value) throws IOException {
-    ObjectNode json = AnswerJson.MAPPER.valueToTree(createCertificate(plan));
-    json.set(fieldName, AnswerJson.MAPPER.readTree(value));
+    ObjectNode json = ResponseJson.MAPPER.valueToTree(createCertificate(plan));
+    json.set(fieldName, ResponseJson.MAPPER.readTree(value));
 
-    assertThat(findDefect(AnswerJson.MAPPER.treeToValue(json, InstanceCertificate.class), plan))
+    assertThat(findDefect(ResponseJson.MAPPER.treeToValue(json, InstanceCertificate.class), plan))
         .startsWith(fieldName + " is");
   }
 

@@ -17,8 +17,8 @@ public record FlightBatchAnswer(List<Result> results) {
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
     static Result parseResult(JsonNode json) throws JsonProcessingException {
       return json.has("error")
-          ? new Result(null, AnswerJson.MAPPER.treeToValue(json, ErrorAnswer.class).error())
-          : new Result(AnswerJson.MAPPER.treeToValue(json, FlightAnswer.class), null);
+          ? new Result(null, ResponseJson.MAPPER.treeToValue(json, ErrorAnswer.class).error())
+          : new Result(ResponseJson.MAPPER.treeToValue(json, FlightAnswer.class), null);
     }
 
     @JsonValue

@@ -149,7 +149,7 @@ public final class JsonInput {
   /** Reads any value. */
   public JsonNode readTree() throws IOException {
     return scanner.readTree(
-        AnswerJson.MAPPER.reader(DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY));
+        ResponseJson.MAPPER.reader(DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY));
   }
 
   public UUID readUuid() throws IOException {
@@ -288,7 +288,7 @@ public final class JsonInput {
         index = findNameIndex();
         if (index < 0 && skipsUnknownFields) {
           scanner.advanceValue();
-          JsonNode _ = scanner.readTree(AnswerJson.MAPPER.reader());
+          JsonNode _ = scanner.readTree(ResponseJson.MAPPER.reader());
           continue;
         }
         if (index < 0) {

@@ -43,7 +43,7 @@ public final class JsonRecords {
   private JsonRecords() {}
 
   public static void writeValue(JsonGenerator generator, Object value) throws IOException {
-    AnswerJson.MAPPER.writeValue(generator, value);
+    ResponseJson.MAPPER.writeValue(generator, value);
   }
 
   /** Reads a record of {@code type}, whose constructor must accept all values. */

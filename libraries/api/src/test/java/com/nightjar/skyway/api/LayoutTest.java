@@ -116,13 +116,14 @@ class LayoutTest {
   void readsLayoutsOfFormat2() throws IOException {
     ClusterLayouts layouts =
         initial.withSuccessor(createSuccessor(first.topology())).completeChange();
-    ObjectNode json = (ObjectNode) AnswerJson.MAPPER.readTree(AnswerJson.formatAnswer(layouts));
+    ObjectNode json =
+        (ObjectNode) ResponseJson.MAPPER.readTree(ResponseJson.formatResponse(layouts));
     json.remove(List.of("rollback_count"))
         .withObjectProperty("current")
         .remove("preparation_positions");
 
     ClusterLayouts parsed =
-        AnswerJson.parseAnswer(AnswerJson.formatAnswer(json), ClusterLayouts.class);
+        ResponseJson.parseResponse(ResponseJson.formatResponse(json), ClusterLayouts.class);
 
     assertThat(parsed.createSummary()).isEqualTo(layouts.createSummary());
     assertThat(parsed.current().getPreparationPosition(0)).isEqualTo(Positions.ORIGIN);

@@ -137,6 +137,6 @@ final class ClusterCaller {
             RequestSender.getEndpoint(response),
             response.headers().firstValue(Steering.HEADER_NAME).orElse(null),
             System.nanoTime() / 1000);
-    return RequestSender.parseAnswer(response.body(), type);
+    return RequestSender.parseResponse(response.body(), type);
   }
 }

@@ -71,7 +71,7 @@ final class EndpointSelector {
     getEndpoint(uri).inFlightCount--;
   }
 
-  synchronized void recordAnswer(URI uri, long latencyNanos) {
+  synchronized void recordResponse(URI uri, long latencyNanos) {
     Endpoint endpoint = getEndpoint(uri);
     double factor = isRecent(endpoint.sampleNanos) ? LATENCY_SMOOTHING_FACTOR : 1;
     endpoint.latencyNanos += factor * (latencyNanos - endpoint.latencyNanos);
@@ -88,7 +88,7 @@ final class EndpointSelector {
   }
 
   /** Probes the nearest {@code candidates}, and returns whether one has answered since the time. */
-  synchronized boolean probeForAnswer(List<URI> candidates, long sinceNanos) {
+  synchronized boolean probeForResponse(List<URI> candidates, long sinceNanos) {
     probeNeighbors(candidates);
     return candidates.stream()
         .map(this::getEndpoint)

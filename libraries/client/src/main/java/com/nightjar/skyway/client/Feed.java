@@ -266,7 +266,7 @@ public final class Feed implements AutoCloseable {
         } else if (line.startsWith(DATA_PREFIX)) {
           data.append(line, DATA_PREFIX.length(), line.length());
         } else if (line.isEmpty() && !data.isEmpty()) {
-          return RequestSender.parseAnswer(
+          return RequestSender.parseResponse(
               data.toString().getBytes(StandardCharsets.UTF_8), FeedEvent.class);
         }
       }

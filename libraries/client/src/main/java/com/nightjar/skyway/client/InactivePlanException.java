@@ -1,7 +1,7 @@
 package com.nightjar.skyway.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.nightjar.skyway.api.AnswerJson;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.model.PlanId;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +45,6 @@ public final class InactivePlanException extends RuntimeException {
 
   /** Returns the node's answer as JSON. */
   public JsonNode getAnswerJson() {
-    return AnswerJson.MAPPER.valueToTree(answer);
+    return ResponseJson.MAPPER.valueToTree(answer);
   }
 }

@@ -111,7 +111,7 @@ final class LayoutCache {
   }
 
   private Airspace readAirspace(Router router) {
-    return RequestSender.parseAnswer(
+    return RequestSender.parseResponse(
         requestDocument(router.listDefaultEndpoints(), "/v1/airspace").body(), Airspace.class);
   }
 
@@ -120,6 +120,6 @@ final class LayoutCache {
   }
 
   private static ClusterAnswer parseCluster(HttpResponse<byte[]> response) {
-    return RequestSender.parseAnswer(response.body(), ClusterAnswer.class);
+    return RequestSender.parseResponse(response.body(), ClusterAnswer.class);
   }
 }

@@ -40,7 +40,7 @@ final class NodeCaller {
         throw RequestSender.parseError(
             response.statusCode(), response.body(), /* isWrite= */ false);
       }
-      return RequestSender.parseAnswer(response.body(), answerType);
+      return RequestSender.parseResponse(response.body(), answerType);
     } catch (IOException error) {
       throw new RequestException(
           ErrorCode.UNAVAILABLE, RequestSender.describeFailure(endpoint, error));

@@ -38,7 +38,7 @@ final class NodeConnection {
     Alternatives NONE = _ -> false;
 
     /** Probes them, and returns whether one has answered since that {@link System#nanoTime}. */
-    boolean probeForAnswer(long sinceNanos);
+    boolean probeForResponse(long sinceNanos);
   }
 
   private record Probe(long startNanos, CompletableFuture<HttpResponse<Void>> response) {}
@@ -47,7 +47,7 @@ final class NodeConnection {
   private final HttpClient httpClient;
   private @Nullable Probe probe;
   private volatile boolean hasFailedProbe;
-  private volatile long lastAnswerNanos = System.nanoTime() - 2 * MAX_IDLE_NANOS;
+  private volatile long lastResponseNanos = System.nanoTime() - 2 * MAX_IDLE_NANOS;
 
   NodeConnection(URI endpoint, HttpClient httpClient) {
     this.endpoint = endpoint;
@@ -98,7 +98,7 @@ final class NodeConnection {
   }
 
   boolean hasAnsweredSince(long nanos) {
-    return lastAnswerNanos - nanos > 0;
+    return lastResponseNanos - nanos > 0;
   }
 
   /** Closes the connection once its requests have ended. */
@@ -121,7 +121,7 @@ final class NodeConnection {
     while (true) {
       try {
         T response = future.get(waitNanos, TimeUnit.NANOSECONDS);
-        lastAnswerNanos = System.nanoTime();
+        lastResponseNanos = System.nanoTime();
         return response;
       } catch (ExecutionException error) {
         throw error.getCause() instanceof IOException cause
@@ -133,7 +133,7 @@ final class NodeConnection {
         boolean hasFailed = hasFailedProbe || silenceNanos >= SILENCE_NANOS;
         boolean hasAlternative =
             (hasFailed || silenceNanos >= SLOW_PROBE_NANOS)
-                && alternatives.probeForAnswer(startNanos);
+                && alternatives.probeForResponse(startNanos);
         long elapsedNanos = nowNanos - startNanos;
         long limitNanos =
             hasFailed || !hasAnsweredSince(startNanos) ? timeoutNanos : healthyTimeoutNanos;
@@ -156,7 +156,7 @@ final class NodeConnection {
     long nowNanos = System.nanoTime();
     return current.response().isDone()
         ? 0
-        : Math.min(nowNanos - current.startNanos(), nowNanos - lastAnswerNanos);
+        : Math.min(nowNanos - current.startNanos(), nowNanos - lastResponseNanos);
   }
 
   private synchronized Probe refreshProbe() {
@@ -173,7 +173,7 @@ final class NodeConnection {
                   .whenComplete((response, _) -> {
                     hasFailedProbe = !isHealthy(response);
                     if (response != null) {
-                      lastAnswerNanos = System.nanoTime();
+                      lastResponseNanos = System.nanoTime();
                     }
                   }));
     }

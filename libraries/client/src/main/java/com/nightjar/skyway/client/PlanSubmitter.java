@@ -1,6 +1,5 @@
 package com.nightjar.skyway.client;
 
-import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.Consistency;
 import com.nightjar.skyway.api.ErrorAnswer;
 import com.nightjar.skyway.api.FlightAnswer;
@@ -8,6 +7,7 @@ import com.nightjar.skyway.api.FlightBatchAnswer;
 import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.PlanWriter;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.model.AmendRequest;
 import com.nightjar.skyway.model.ErrorCode;
@@ -106,7 +106,7 @@ final class PlanSubmitter implements AutoCloseable {
   }
 
   private static byte[] formatBatch(List<Plan> flights) {
-    return AnswerJson.formatAnswer(
+    return ResponseJson.formatResponse(
         Map.of("flights", flights.stream().map(flight -> Map.of("plan", flight)).toList()));
   }
 
@@ -167,7 +167,7 @@ final class PlanSubmitter implements AutoCloseable {
         caller.sendWrite(
             caller.computePlanId(flight),
             ApiRequest.createTarget("/v1/flights", "max_delay_seconds", maxDelay.toSeconds()),
-            AnswerJson.formatAnswer(Map.of("plan", flight)),
+            ResponseJson.formatResponse(Map.of("plan", flight)),
             FlightAnswer.class,
             deadlineNanos));
   }

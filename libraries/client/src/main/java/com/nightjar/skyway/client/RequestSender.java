@@ -1,7 +1,7 @@
 package com.nightjar.skyway.client;
 
-import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.ErrorAnswer;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.RequestException;
 import java.io.ByteArrayInputStream;
@@ -108,9 +108,9 @@ final class RequestSender {
         (long) (delay.toNanos() * ThreadLocalRandom.current().nextDouble(1, 1.5)));
   }
 
-  static <T> T parseAnswer(byte[] body, Class<T> type) {
+  static <T> T parseResponse(byte[] body, Class<T> type) {
     try {
-      return AnswerJson.parseAnswer(body, type);
+      return ResponseJson.parseResponse(body, type);
     } catch (IOException error) {
       throw new RequestException(
           ErrorCode.OUTCOME_UNKNOWN,
@@ -126,7 +126,7 @@ final class RequestSender {
 
   static RequestException parseError(int statusCode, byte[] body, boolean isWrite) {
     try {
-      ErrorAnswer answer = AnswerJson.parseAnswer(body, ErrorAnswer.class);
+      ErrorAnswer answer = ResponseJson.parseResponse(body, ErrorAnswer.class);
       if (answer != null && answer.error() != null && isApiName(answer.error().code())) {
         return answer.toException(statusCode);
       }
@@ -258,7 +258,7 @@ final class RequestSender {
                 Duration.ofNanos(deadlineNanos - startNanos),
                 sinceNanos ->
                     abandonedCount < MAX_ABANDONED_COUNT
-                        && selector.probeForAnswer(alternatives, sinceNanos));
+                        && selector.probeForResponse(alternatives, sinceNanos));
       } catch (IOException error) {
         abandonedCount += error instanceof NodeFailureException ? 1 : 0;
         boolean isUnsent =
@@ -276,8 +276,8 @@ final class RequestSender {
       hasReachedCluster |= response.statusCode() / 100 != 4 || response.statusCode() == 429;
       hasReachedNode = true;
       if (isSuccess(response.statusCode())) {
-        selector.recordAnswer(endpoint, System.nanoTime() - startNanos);
-        retryBudget.recordAnswer();
+        selector.recordResponse(endpoint, System.nanoTime() - startNanos);
+        retryBudget.recordResponse();
         return response;
       }
       RequestException failure =

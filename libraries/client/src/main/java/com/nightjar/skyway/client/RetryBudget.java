@@ -23,7 +23,7 @@ final class RetryBudget {
     lastNanos = nanoClock.getAsLong();
   }
 
-  synchronized void recordAnswer() {
+  synchronized void recordResponse() {
     balance = Math.min(capacity, balance + RETRIES_PER_ANSWER);
   }
 

@@ -48,7 +48,7 @@ final class ServiceClock {
       HttpResponse<byte[]> response =
           sender.sendRequest(
               endpoints, new ApiRequest("/v1/recovery", null, "", false), deadlineNanos);
-      RecoveryAnswer answer = RequestSender.parseAnswer(response.body(), RecoveryAnswer.class);
+      RecoveryAnswer answer = RequestSender.parseResponse(response.body(), RecoveryAnswer.class);
       if (answer.voting()) {
         return answer.serviceTime();
       }

@@ -2,7 +2,6 @@ package com.nightjar.skyway.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.nightjar.skyway.api.AlternativesAnswer;
-import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.AreaRequest;
 import com.nightjar.skyway.api.CheckAnswer;
 import com.nightjar.skyway.api.ClearanceAnswer;
@@ -17,6 +16,7 @@ import com.nightjar.skyway.api.OccupancyAnswer;
 import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.api.RecoveryAnswer;
 import com.nightjar.skyway.api.RecoveryStatement;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.api.ReviewAnswer;
 import com.nightjar.skyway.api.Rfc3339;
 import com.nightjar.skyway.api.StateAnswer;
@@ -231,7 +231,7 @@ public final class SkywayClient implements AutoCloseable {
     return caller.sendRead(
         layout.listDefaultEndpoints(),
         "/v1/flights/convert",
-        AnswerJson.formatAnswer(flight),
+        ResponseJson.formatResponse(flight),
         FlightAnswer.class);
   }
 
@@ -282,7 +282,7 @@ public final class SkywayClient implements AutoCloseable {
    */
   public ReviewAnswer reviewPlan(PlanId id, @Nullable Plan revision) {
     byte[] body =
-        AnswerJson.formatAnswer(
+        ResponseJson.formatResponse(
             revision == null
                 ? Map.of("action", "dismiss")
                 : Map.of("action", "revise", "plan", revision));
@@ -559,7 +559,8 @@ public final class SkywayClient implements AutoCloseable {
 
   /** Makes an operator's statement to one node, with one attempt. It needs scope authority. */
   public void submitStatement(Topology.Node node, RecoveryStatement statement) {
-    nodes.callNode(node, "/v1/recovery", AnswerJson.formatAnswer(statement), RecoveryAnswer.class);
+    nodes.callNode(
+        node, "/v1/recovery", ResponseJson.formatResponse(statement), RecoveryAnswer.class);
   }
 
   /** Sends a GET, or a POST of {@code body}, to one node, with one attempt. */

@@ -124,11 +124,11 @@ class ClientOutcomeTest {
         (request, exchange) -> {
           if (cluster.requests.size() == 1) {
             Thread.sleep(TIMEOUT.minusSeconds(1));
-            writeAnswer(exchange, PlanStatus.ADMITTED);
+            writeResponse(exchange, PlanStatus.ADMITTED);
           } else if (request.body().isEmpty()) {
             new CountDownLatch(1).await();
           } else {
-            writeAnswer(exchange, PlanStatus.PENDING);
+            writeResponse(exchange, PlanStatus.PENDING);
           }
         };
     try (SkywayClient limitedClient =
@@ -163,7 +163,7 @@ class ClientOutcomeTest {
           {"name": "dallas", "corridors": [{"name": "north", "cells": ["8926cb91287ffff"]}]}]}
         """;
     cluster.airspace = AirspaceJson.parseAirspace(airspace.getBytes(UTF_8)).getConfig();
-    cluster.responder = (_, exchange) -> writeAnswer(exchange, PlanStatus.ADMITTED);
+    cluster.responder = (_, exchange) -> writeResponse(exchange, PlanStatus.ADMITTED);
     assertThat(client.submitPlan(CLOSURE).status()).isEqualTo(PlanStatus.ADMITTED);
   }
 
@@ -335,7 +335,7 @@ class ClientOutcomeTest {
   private static void answerAfterRestore(
       MockCluster.Request request, HttpExchange exchange, PlanStatus status) throws IOException {
     if (request.session() == null) {
-      writeAnswer(exchange, status);
+      writeResponse(exchange, status);
     } else {
       writeJson(
           exchange,
@@ -344,7 +344,7 @@ class ClientOutcomeTest {
     }
   }
 
-  private static void writeAnswer(HttpExchange exchange, PlanStatus status) throws IOException {
+  private static void writeResponse(HttpExchange exchange, PlanStatus status) throws IOException {
     writeJson(
         exchange, 200, new SubmitAnswer(new PlanId(1, 2, 3), status, POSITION, POSITION, null));
   }

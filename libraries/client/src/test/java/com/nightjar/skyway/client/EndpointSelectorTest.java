@@ -40,7 +40,7 @@ final class EndpointSelectorTest {
   void spreadsRequestsOverNeighborsInverselyToTheirLatency() {
     selector.recordFailure(HOME, SUSPICION);
     for (int index = 1; index <= 4; index++) {
-      selector.recordAnswer(
+      selector.recordResponse(
           ENDPOINTS.get(index), Duration.ofMillis(index == 1 ? 300 : 100).toNanos());
     }
 

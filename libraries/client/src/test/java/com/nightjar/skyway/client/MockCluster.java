@@ -1,9 +1,9 @@
 package com.nightjar.skyway.client;
 
 import com.nightjar.skyway.api.AirspaceJson;
-import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.ClusterAnswer;
 import com.nightjar.skyway.api.ErrorAnswer;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.AirspaceConfig;
 import com.nightjar.skyway.model.ErrorCode;
@@ -38,7 +38,7 @@ final class MockCluster implements AutoCloseable {
 
   /** Answers a request. */
   interface Responder {
-    void writeAnswer(Request request, HttpExchange exchange)
+    void writeResponse(Request request, HttpExchange exchange)
         throws IOException, InterruptedException;
   }
 
@@ -97,7 +97,7 @@ final class MockCluster implements AutoCloseable {
   }
 
   static void writeJson(HttpExchange exchange, int statusCode, Object answer) throws IOException {
-    byte[] body = answer instanceof byte[] bytes ? bytes : AnswerJson.formatAnswer(answer);
+    byte[] body = answer instanceof byte[] bytes ? bytes : ResponseJson.formatResponse(answer);
     exchange.sendResponseHeaders(statusCode, body.length);
     exchange.getResponseBody().write(body);
   }
@@ -135,7 +135,7 @@ final class MockCluster implements AutoCloseable {
         case "/v1/airspace" -> writeJson(exchange, 200, AirspaceJson.formatAirspace(airspace));
         default -> {
           requests.add(request);
-          responder.writeAnswer(request, exchange);
+          responder.writeResponse(request, exchange);
         }
       }
     } catch (InterruptedException error) {

@@ -481,7 +481,7 @@ class SkywayClientTest {
         () -> Stream.generate(budget::tryAcquireRetry).takeWhile(isAllowed -> isAllowed).count();
     assertThat(countRetries.get()).isEqualTo(5);
 
-    IntStream.range(0, 25).forEach(_ -> budget.recordAnswer());
+    IntStream.range(0, 25).forEach(_ -> budget.recordResponse());
     assertThat(countRetries.get()).isEqualTo(2);
     nanos[0] = Duration.ofMillis(300).toNanos();
     assertThat(countRetries.get()).isEqualTo(3);

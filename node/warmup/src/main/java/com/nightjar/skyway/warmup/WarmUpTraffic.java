@@ -1,9 +1,9 @@
 package com.nightjar.skyway.warmup;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.AreaRequest;
 import com.nightjar.skyway.api.PlanWriter;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Plan;
@@ -162,7 +162,8 @@ final class WarmUpTraffic {
   /** Takes each branch that real traffic takes only now and then. */
   private void sendRareRequests(WarmUpConnection connection, Plan plan, @Nullable String token)
       throws InterruptedException, IOException {
-    ObjectNode json = (ObjectNode) AnswerJson.MAPPER.readTree(PlanWriter.DEFAULT.formatPlan(plan));
+    ObjectNode json =
+        (ObjectNode) ResponseJson.MAPPER.readTree(PlanWriter.DEFAULT.formatPlan(plan));
     json.set("operator", json.remove("operator"));
     String respelledPlan =
         json.put("units", plan.units())

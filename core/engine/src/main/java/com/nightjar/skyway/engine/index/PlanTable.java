@@ -90,7 +90,7 @@ public final class PlanTable {
 
   private static final int CHUNK_ROW_COUNT = WordArena.REGION_SIZE / ROW_SIZE;
 
-  private final IdTable idTable;
+  private final PlanHandleTable idTable;
   private final IntArrayList foundHandles = new IntArrayList();
 
   private final ExpiryQueue liveRows = new ExpiryQueue();
@@ -110,7 +110,7 @@ public final class PlanTable {
 
   public PlanTable(WordArena arena) {
     this.arena = arena;
-    idTable = new IdTable(arena);
+    idTable = new PlanHandleTable(arena);
   }
 
   /** Loads what lookups of {@code ids} read first, so that their cache misses overlap. */

@@ -52,7 +52,7 @@ final class PlanCopyFinder {
   private void findCopy(PlanId id, Consumer<ReadResult<PlanState>> onCopy, Runnable onAbsence) {
     boolean[] isFound = {false};
     int[] remainingCount = {shardMap.getPartitionCount()};
-    Runnable countAnswer =
+    Runnable countResponse =
         () -> {
           if (--remainingCount[0] == 0 && !isFound[0]) {
             onAbsence.run();
@@ -68,9 +68,9 @@ final class PlanCopyFinder {
                   isFound[0] = true;
                   onCopy.accept(result);
                 }
-                countAnswer.run();
+                countResponse.run();
               },
-              _ -> countAnswer.run()));
+              _ -> countResponse.run()));
     }
   }
 

@@ -12,7 +12,7 @@ import com.nightjar.skyway.model.PlanRecord;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.replica.AreaLoad;
-import com.nightjar.skyway.replica.PackedEntries;
+import com.nightjar.skyway.replica.PackedOccupancy;
 import com.nightjar.skyway.replica.PlanFilter;
 import com.nightjar.skyway.replica.PlanPage;
 import com.nightjar.skyway.replica.Query;
@@ -158,7 +158,7 @@ final class StoredAreaRead<T> implements ResponseHandler<ReadResult<PlanPage>> {
           } else if (page.value().completeThrough() < page.through()) {
             readPage(page.value().completeThrough(), ReadBound.ofExact(page.through()));
           } else {
-            buildAnswer(page.through());
+            buildResponse(page.through());
           }
         });
   }
@@ -176,7 +176,7 @@ final class StoredAreaRead<T> implements ResponseHandler<ReadResult<PlanPage>> {
     return endIndex;
   }
 
-  private void buildAnswer(long through) {
+  private void buildResponse(long through) {
     runSlice(
         () -> accumulator.buildSlice(through),
         answer ->
@@ -184,7 +184,7 @@ final class StoredAreaRead<T> implements ResponseHandler<ReadResult<PlanPage>> {
                 value ->
                     handler.onResult(
                         new ReadResult<>(through, value, /* isStale= */ true, costMicros)),
-                () -> resources.tasks().addTask(() -> buildAnswer(through))));
+                () -> resources.tasks().addTask(() -> buildResponse(through))));
   }
 
   private <R> void runSlice(Supplier<R> slice, Consumer<R> onResult) {
@@ -257,7 +257,7 @@ final class StoredAreaRead<T> implements ResponseHandler<ReadResult<PlanPage>> {
   private static final class LoadAccumulator implements Accumulator<AreaLoad> {
     private final OccupancyCounter counter;
     private final LongFunction<AirspaceRules> getRules;
-    private final List<OccupancyEntry> entries = new PackedEntries();
+    private final List<OccupancyEntry> entries = new PackedOccupancy();
     private @Nullable AirspaceRules rules;
 
     LoadAccumulator(OccupancyCounter counter, LongFunction<AirspaceRules> getRules) {

@@ -23,7 +23,7 @@ import com.nightjar.skyway.model.RuleViolations;
 import com.nightjar.skyway.model.Verdict;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.replica.AreaLoad;
-import com.nightjar.skyway.replica.PackedEntries;
+import com.nightjar.skyway.replica.PackedOccupancy;
 import com.nightjar.skyway.replica.Query;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -133,7 +133,7 @@ final class ReadSlicer {
   }
 
   private Slices<AreaLoad> sliceOccupancy(Query.Occupancy area, long position) {
-    List<OccupancyEntry> entries = new PackedEntries();
+    List<OccupancyEntry> entries = new PackedOccupancy();
     boolean[] mayBeClosed = {false};
     return sliceArea(
         area.cells(),

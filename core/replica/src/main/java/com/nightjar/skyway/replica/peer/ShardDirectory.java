@@ -46,7 +46,7 @@ public final class ShardDirectory {
   private static final class Peer {
     final int maxUnansweredCount;
     long lastUseMicros;
-    long lastAnswerMicros;
+    long lastResponseMicros;
     boolean hasAnswered;
     boolean hasAnsweredInInterval;
     boolean hasUrgentPing;
@@ -202,7 +202,7 @@ public final class ShardDirectory {
     Peer peer = peersByNode.get(node);
     if (peer != null) {
       peer.hasAnswered = true;
-      peer.lastAnswerMicros = nowMicros;
+      peer.lastResponseMicros = nowMicros;
       peer.hasAnsweredInInterval = true;
       peer.isHealthy = isHealthy;
       peer.unansweredCount = 0;
@@ -237,7 +237,7 @@ public final class ShardDirectory {
       boolean isIdle =
           peer.isHealthy
               && nowMicros - peer.lastUseMicros > IDLE_INTERVAL_MICROS
-              && nowMicros - peer.lastAnswerMicros < IDLE_INTERVAL_MICROS;
+              && nowMicros - peer.lastResponseMicros < IDLE_INTERVAL_MICROS;
       boolean isSilent = !peer.hasAnsweredInInterval && !isIdle;
       if (isSilent) {
         peer.unansweredCount++;

@@ -1,11 +1,11 @@
 package com.nightjar.skyway.bench.baseline;
 
-import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.AreaRequest;
 import com.nightjar.skyway.api.ConflictAnswer;
 import com.nightjar.skyway.api.ErrorAnswer;
 import com.nightjar.skyway.api.PlanReader;
 import com.nightjar.skyway.api.PlanStatus;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.EncodedPlan;
@@ -60,7 +60,7 @@ final class BaselineHandler extends SimpleChannelInboundHandler<FullHttpRequest>
     }
     var _ =
         answer.whenCompleteAsync(
-            (value, failure) -> writeAnswer(context, value, failure), context.executor());
+            (value, failure) -> writeResponse(context, value, failure), context.executor());
   }
 
   @Override
@@ -116,7 +116,7 @@ final class BaselineHandler extends SimpleChannelInboundHandler<FullHttpRequest>
         });
   }
 
-  private static void writeAnswer(
+  private static void writeResponse(
       ChannelHandlerContext context, @Nullable Object value, @Nullable Throwable failure) {
     int status = 200;
     Object answer = value;
@@ -133,7 +133,7 @@ final class BaselineHandler extends SimpleChannelInboundHandler<FullHttpRequest>
         new DefaultFullHttpResponse(
             HttpVersion.HTTP_1_1,
             HttpResponseStatus.valueOf(status),
-            Unpooled.wrappedBuffer(AnswerJson.formatAnswer(answer)));
+            Unpooled.wrappedBuffer(ResponseJson.formatResponse(answer)));
     response.headers().set(HttpHeaderNames.CONTENT_TYPE, "application/json");
     HttpUtil.setContentLength(response, response.content().readableBytes());
     var _ = context.writeAndFlush(response);

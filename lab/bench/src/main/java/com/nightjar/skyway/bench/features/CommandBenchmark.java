@@ -1,6 +1,6 @@
 package com.nightjar.skyway.bench.features;
 
-import com.nightjar.skyway.api.AnswerJson;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.api.Rfc3339;
 import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.Plan;
@@ -211,7 +211,7 @@ public record CommandBenchmark(
   }
 
   private Path writePlans(List<Plan> plans) throws IOException {
-    return writeFile(AnswerJson.MAPPER.writeValueAsString(plans));
+    return writeFile(ResponseJson.MAPPER.writeValueAsString(plans));
   }
 
   private Path writeFile(String content) throws IOException {

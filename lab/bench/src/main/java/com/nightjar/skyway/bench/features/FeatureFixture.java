@@ -1,7 +1,7 @@
 package com.nightjar.skyway.bench.features;
 
-import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.PlanStatus;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.client.FlightCoordinates;
 import com.nightjar.skyway.client.SkywayClient;
@@ -136,7 +136,7 @@ public final class FeatureFixture {
     Window window = takeWindow(3 + (300 + 2 * pointCount) / airspace.getConfig().slotSeconds());
     return new FlightCoordinates(
         createPlan(List.of(), List.of(), List.of()),
-        AnswerJson.MAPPER.valueToTree(Map.of("type", "LineString", "coordinates", points)),
+        ResponseJson.MAPPER.valueToTree(Map.of("type", "LineString", "coordinates", points)),
         Instant.ofEpochSecond(window.getStartSeconds()).plus(getDuration(1)),
         /* end= */ null,
         /* altitudeM= */ 15.0,

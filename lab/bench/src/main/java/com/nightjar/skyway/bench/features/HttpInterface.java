@@ -2,7 +2,6 @@ package com.nightjar.skyway.bench.features;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.nightjar.skyway.api.AlternativesAnswer;
-import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.AreaRequest;
 import com.nightjar.skyway.api.CheckAnswer;
 import com.nightjar.skyway.api.ClearanceAnswer;
@@ -15,6 +14,7 @@ import com.nightjar.skyway.api.OccupancyAnswer;
 import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.PlanWriter;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.api.ReviewAnswer;
 import com.nightjar.skyway.api.Rfc3339;
 import com.nightjar.skyway.api.StateAnswer;
@@ -130,7 +130,7 @@ public final class HttpInterface implements ServiceInterface {
       int remainingCount = planCount;
       while (events.hasNext()) {
         FeedEvent event =
-            AnswerJson.MAPPER.readValue(
+            ResponseJson.MAPPER.readValue(
                 events.next().substring(DATA_PREFIX.length()), FeedEvent.class);
         if (event.plan() != null && --remainingCount == 0) {
           return event.position();
@@ -143,14 +143,14 @@ public final class HttpInterface implements ServiceInterface {
   @Override
   public PlanStatus submitRoute(FlightCoordinates route) throws IOException, InterruptedException {
     return observeVerdict(
-        callNode("/v1/flights", AnswerJson.formatAnswer(route), FlightAnswer.class).verdict());
+        callNode("/v1/flights", ResponseJson.formatResponse(route), FlightAnswer.class).verdict());
   }
 
   @Override
   public long submitFlights(List<Plan> flights, Duration maxDelay)
       throws IOException, InterruptedException {
     byte[] body =
-        AnswerJson.formatAnswer(
+        ResponseJson.formatResponse(
             Map.of("flights", flights.stream().map(flight -> Map.of("plan", flight)).toList()));
     return callNode(
             "/v1/flights/batch?max_delay_seconds=" + maxDelay.toSeconds(),
@@ -181,7 +181,7 @@ public final class HttpInterface implements ServiceInterface {
   public Integer syncZones(String operator, String source, String file)
       throws IOException, InterruptedException {
     byte[] body =
-        AnswerJson.formatAnswer(Map.of("operator", operator, "source", source, "zones", file));
+        ResponseJson.formatResponse(Map.of("operator", operator, "source", source, "zones", file));
     return callNode("/v1/zones/sync", body, ZoneSyncAnswer.class).changes().size();
   }
 
@@ -229,7 +229,7 @@ public final class HttpInterface implements ServiceInterface {
 
   @Override
   public PlanStatus revisePlan(PlanId id, Plan revision) throws IOException, InterruptedException {
-    byte[] body = AnswerJson.formatAnswer(Map.of("action", "revise", "plan", revision));
+    byte[] body = ResponseJson.formatResponse(Map.of("action", "revise", "plan", revision));
     return observeVerdict(
         callNode("/v1/plans/" + id + "/review", body, ReviewAnswer.class).revision());
   }
@@ -266,7 +266,7 @@ public final class HttpInterface implements ServiceInterface {
                   response.statusCode(),
                   new String(response.body(), StandardCharsets.UTF_8)));
     }
-    return AnswerJson.parseAnswer(response.body(), type);
+    return ResponseJson.parseResponse(response.body(), type);
   }
 
   private HttpRequest createRequest(String target, byte @Nullable [] body) {

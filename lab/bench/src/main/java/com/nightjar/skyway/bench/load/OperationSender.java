@@ -1,9 +1,9 @@
 package com.nightjar.skyway.bench.load;
 
-import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.AreaRequest;
 import com.nightjar.skyway.api.OccupancyAnswer;
 import com.nightjar.skyway.api.PlanWriter;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.checker.HistoryEntry;
 import com.nightjar.skyway.checker.Outcome;
@@ -150,10 +150,10 @@ final class OperationSender {
     worker.sendRequest(
         node,
         Objects.requireNonNull(request),
-        (status, answer) -> handleAnswer(node, status, answer));
+        (status, answer) -> handleResponse(node, status, answer));
   }
 
-  private void handleAnswer(int node, int status, byte[] answer) {
+  private void handleResponse(int node, int status, byte[] answer) {
     if (status == 200 || status == 202) {
       try {
         handleSuccess(answer);
@@ -172,7 +172,7 @@ final class OperationSender {
                 status > 0 ? " answered " + status : "",
                 new String(answer, StandardCharsets.UTF_8));
     if (status >= 400 && status < 500) {
-      finishWithoutAnswer(status == 429 ? Outcome.REFUSED : Outcome.REJECTED);
+      finishWithoutResponse(status == 429 ? Outcome.REFUSED : Outcome.REJECTED);
       return;
     }
     mayBeSaved |= status != 503 && status != HttpAttempt.NOT_SENT;
@@ -188,7 +188,7 @@ final class OperationSender {
         new HistoryEntry.Exchange(Outcome.ANSWERED, sendMicros, nowMicros, requestSession);
     Airspace airspace = context.getCluster().airspace();
     if (scheduled.operation() instanceof Operation.Read read) {
-      OccupancyAnswer answer = AnswerJson.parseAnswer(json, OccupancyAnswer.class);
+      OccupancyAnswer answer = ResponseJson.parseResponse(json, OccupancyAnswer.class);
       if (!answer.appliedSet().plus().isEmpty()) {
         throw new IOException("applied_set.plus is not empty, which a history cannot express");
       }
@@ -201,7 +201,7 @@ final class OperationSender {
               answer.entries().stream().map(entry -> convertEntry(entry, airspace)).toList()));
       return;
     }
-    SubmitAnswer answer = AnswerJson.parseAnswer(json, SubmitAnswer.class);
+    SubmitAnswer answer = ResponseJson.parseResponse(json, SubmitAnswer.class);
     if (!answer.id().equals(id)) {
       throw new IOException("id is %s, expected %s".formatted(answer.id(), id));
     }
@@ -245,12 +245,12 @@ final class OperationSender {
         < context.getConfig().operationTimeout().toMillis() * 1000) {
       worker.scheduleTask(this::sendAttempt, delayMicros);
     } else {
-      finishWithoutAnswer(Outcome.REFUSED);
+      finishWithoutResponse(Outcome.REFUSED);
     }
   }
 
   /** {@code refusal} applies only if no attempt may have been saved. */
-  private void finishWithoutAnswer(Outcome refusal) {
+  private void finishWithoutResponse(Outcome refusal) {
     Outcome outcome =
         acknowledgedSession != 0 ? Outcome.PENDING : mayBeSaved ? Outcome.UNKNOWN : refusal;
     HistoryEntry.Exchange exchange =

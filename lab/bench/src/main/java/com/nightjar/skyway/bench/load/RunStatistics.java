@@ -1,7 +1,7 @@
 package com.nightjar.skyway.bench.load;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
-import com.nightjar.skyway.api.AnswerJson;
+import com.nightjar.skyway.api.ResponseJson;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -65,7 +65,7 @@ public final class RunStatistics {
     RunStatistics merged = new RunStatistics(new LinkedHashMap<>());
     for (Path file : files) {
       try {
-        merged.addSummary(AnswerJson.parseAnswer(Files.readAllBytes(file), Summary.class));
+        merged.addSummary(ResponseJson.parseResponse(Files.readAllBytes(file), Summary.class));
       } catch (JsonProcessingException | DataFormatException exception) {
         throw new IOException(
             "%s is not a run summary: %.200s".formatted(file, exception.getMessage()), exception);
@@ -83,7 +83,7 @@ public final class RunStatistics {
       int length = histogram.encodeIntoCompressedByteBuffer(buffer);
       encodings.put(name, Arrays.copyOf(buffer.array(), length));
     });
-    AnswerJson.MAPPER
+    ResponseJson.MAPPER
         .writerWithDefaultPrettyPrinter()
         .writeValue(
             file.toFile(),

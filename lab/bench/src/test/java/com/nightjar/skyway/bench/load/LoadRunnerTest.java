@@ -2,9 +2,9 @@ package com.nightjar.skyway.bench.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.PlanReader;
 import com.nightjar.skyway.api.PlanStatus;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.checker.Outcome;
 import com.nightjar.skyway.checker.RecordFile;
@@ -199,7 +199,7 @@ final class LoadRunnerTest {
     requests.add(new Request(node, plan, exchange.getRequestHeaders().getFirst("Skyway-Session")));
     if (status != NO_ANSWER) {
       byte[] body =
-          AnswerJson.formatAnswer(
+          ResponseJson.formatResponse(
               new SubmitAnswer(
                   PlanCodec.encodePlan(plan, AIRSPACE).id(),
                   status == 200 ? PlanStatus.ADMITTED : PlanStatus.PENDING,

@@ -10,7 +10,7 @@ import static com.nightjar.skyway.model.TestPlans.getCells;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.nightjar.skyway.api.AnswerJson;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.model.AirspaceRules;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.DecidedPlan;
@@ -130,8 +130,8 @@ class ExplainerTest {
       if (explanation.figures() != null) {
         assertThat(explanation.figures().total()).isGreaterThan(explanation.figures().limit());
       }
-      byte[] json = AnswerJson.formatAnswer(ExplanationJson.createJson(explanation));
-      assertThat(AnswerJson.parseAnswer(json, Explanation.class)).isEqualTo(explanation);
+      byte[] json = ResponseJson.formatResponse(ExplanationJson.createJson(explanation));
+      assertThat(ResponseJson.parseResponse(json, Explanation.class)).isEqualTo(explanation);
     }
   }
 

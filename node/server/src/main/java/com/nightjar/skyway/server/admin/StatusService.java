@@ -1,7 +1,7 @@
 package com.nightjar.skyway.server.admin;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.nightjar.skyway.api.AnswerJson;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.replica.NodeStatus;
 import com.nightjar.skyway.replica.ReplicaService;
@@ -154,7 +154,7 @@ public final class StatusService implements AutoCloseable {
       HttpClient httpClient, Topology.Node node, @Nullable String authorization) {
     if (node.equals(config.getNode())) {
       return CompletableFuture.completedFuture(
-          new NodeReport(node.name(), AnswerJson.MAPPER.valueToTree(getStatus()), null));
+          new NodeReport(node.name(), ResponseJson.MAPPER.valueToTree(getStatus()), null));
     }
     boolean isSecure = config.security() != null;
     String url = node.formatApiUrl(isSecure);
@@ -190,7 +190,7 @@ public final class StatusService implements AutoCloseable {
 
   private static NodeReport parseReport(Topology.Node node, HttpResponse<byte[]> response) {
     try {
-      JsonNode body = AnswerJson.MAPPER.readTree(response.body());
+      JsonNode body = ResponseJson.MAPPER.readTree(response.body());
       return response.statusCode() == 200
           ? new NodeReport(node.name(), body, null)
           : new NodeReport(

@@ -1,6 +1,6 @@
 package com.nightjar.skyway.server.admin;
 
-import com.nightjar.skyway.api.AnswerJson;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.server.filing.TrafficMeter;
 import com.nightjar.skyway.sharding.NodeUsage;
@@ -118,7 +118,7 @@ public final class UsageService implements AutoCloseable {
         new GZIPInputStream(new ByteArrayInputStream(Files.readAllBytes(file)))) {
       // The stream compares its checksum only at its end.
       traffic.restoreLevels(
-          AnswerJson.MAPPER.readValue(input.readAllBytes(), SampledPlan[][].class));
+          ResponseJson.MAPPER.readValue(input.readAllBytes(), SampledPlan[][].class));
     } catch (IOException _) {
       // New traffic replaces an absent or damaged sample.
     }
@@ -128,7 +128,7 @@ public final class UsageService implements AutoCloseable {
   static byte[] encodeSample(SampledPlan[][] levels) throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     try (OutputStream output = new GZIPOutputStream(bytes)) {
-      output.write(AnswerJson.formatAnswer(levels));
+      output.write(ResponseJson.formatResponse(levels));
     }
     return bytes.toByteArray();
   }

@@ -1,8 +1,8 @@
 package com.nightjar.skyway.server.closure;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.JsonInput;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.model.RequestException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -91,6 +91,6 @@ public record ZoneSyncRequest(
   private static byte[] encodeFile(JsonNode zones) {
     return zones.isTextual()
         ? zones.textValue().getBytes(StandardCharsets.UTF_8)
-        : AnswerJson.formatAnswer(zones);
+        : ResponseJson.formatResponse(zones);
   }
 }

@@ -1,6 +1,6 @@
 package com.nightjar.skyway.server.cluster;
 
-import com.nightjar.skyway.api.AnswerJson;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.membership.Layout;
 import com.nightjar.skyway.storage.DurableFiles;
 import java.io.IOException;
@@ -35,7 +35,7 @@ public final class DiskHistory {
     byte[] bytes = Files.exists(file) ? Files.readAllBytes(file) : new byte[0];
     byte[] json = Arrays.copyOf(bytes, Math.max(0, bytes.length - Integer.BYTES));
     if (json.length > 0 && Arrays.equals(bytes, appendChecksum(json))) {
-      content = AnswerJson.parseAnswer(json, Content.class);
+      content = ResponseJson.parseResponse(json, Content.class);
     }
   }
 
@@ -64,7 +64,7 @@ public final class DiskHistory {
   }
 
   private void writeContent(Content newContent) throws IOException {
-    DurableFiles.replaceFile(file, appendChecksum(AnswerJson.formatAnswer(newContent)));
+    DurableFiles.replaceFile(file, appendChecksum(ResponseJson.formatResponse(newContent)));
     content = newContent;
   }
 

@@ -2,7 +2,7 @@ package com.nightjar.skyway.server.cluster;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.nightjar.skyway.api.AnswerJson;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.membership.ClusterLayouts;
 import com.nightjar.skyway.model.MalformedDataException;
 import com.nightjar.skyway.storage.DurableFiles;
@@ -49,23 +49,23 @@ final class LayoutFile {
   }
 
   static void writeLayouts(Path directory, ClusterLayouts layouts) throws IOException {
-    JsonNode json = AnswerJson.MAPPER.readTree(AnswerJson.formatAnswer(layouts));
+    JsonNode json = ResponseJson.MAPPER.readTree(ResponseJson.formatResponse(layouts));
     DurableFiles.createDirectory(directory);
     DurableFiles.replaceFile(
         directory.resolve(FILE_NAME),
-        AnswerJson.formatAnswer(new Document(computeChecksum(json), json)));
+        ResponseJson.formatResponse(new Document(computeChecksum(json), json)));
   }
 
   private static ClusterLayouts parseLayouts(byte[] content) throws IOException {
-    Document document = AnswerJson.parseAnswer(content, Document.class);
+    Document document = ResponseJson.parseResponse(content, Document.class);
     JsonNode json = document.layouts();
     if (json == null || computeChecksum(json) != document.checksum()) {
       throw new MalformedDataException("the checksum does not match");
     }
-    return AnswerJson.parseAnswer(AnswerJson.formatAnswer(json), ClusterLayouts.class);
+    return ResponseJson.parseResponse(ResponseJson.formatResponse(json), ClusterLayouts.class);
   }
 
   private static int computeChecksum(JsonNode json) {
-    return DurableFiles.computeChecksum(AnswerJson.formatAnswer(json));
+    return DurableFiles.computeChecksum(ResponseJson.formatResponse(json));
   }
 }

@@ -113,7 +113,8 @@ public final class PlanService {
         answer,
         refusal ->
             RemovedPlans.repeatVerdict(replica, context, plan, airspace.get(), refusal)
-                .thenCompose(result -> responses.completeAnswer(context, plan, result, formatter)));
+                .thenCompose(
+                    result -> responses.completeResponse(context, plan, result, formatter)));
   }
 
   static boolean needsAnnotations(Plan plan) {
@@ -179,7 +180,7 @@ public final class PlanService {
               configurations.awaitEnforcement(context, change.edit(), result, waitMillis));
     }
     return acknowledgement.thenCompose(
-        result -> responses.completeAnswer(context, plan, result, formatter));
+        result -> responses.completeResponse(context, plan, result, formatter));
   }
 
   /** Authorizes and sends {@code submission} again if a change of access has overtaken it. */

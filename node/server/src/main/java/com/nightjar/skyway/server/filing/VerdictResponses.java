@@ -82,12 +82,12 @@ final class VerdictResponses {
             .toList());
   }
 
-  <R> CompletableFuture<R> completeAnswer(
+  <R> CompletableFuture<R> completeResponse(
       RequestContext context,
       Plan plan,
       Acknowledgement result,
       Function<SubmitAnswer, R> formatter) {
-    SubmitAnswer answer = createAnswer(context.caller(), result);
+    SubmitAnswer answer = createResponse(context.caller(), result);
     if (answer.status() != PlanStatus.PENDING) {
       verdictLatency.record(System.nanoTime() - context.arrivalNanos(), TimeUnit.NANOSECONDS);
     }
@@ -140,7 +140,7 @@ final class VerdictResponses {
         .completeOnTimeout(answer, CLOSURE_READ_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
   }
 
-  private SubmitAnswer createAnswer(Caller caller, Acknowledgement acknowledgement) {
+  private SubmitAnswer createResponse(Caller caller, Acknowledgement acknowledgement) {
     PlanId id = acknowledgement.id();
     String session = salvage.formatSession(acknowledgement.session());
     Verdict verdict = acknowledgement.verdict();

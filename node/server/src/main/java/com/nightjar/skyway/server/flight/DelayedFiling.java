@@ -72,7 +72,7 @@ final class DelayedFiling {
   /** The candidate that the last verdict's plan names. */
   private @Nullable Integer successorIndex;
 
-  private @Nullable FlightAnswer lastAnswer;
+  private @Nullable FlightAnswer lastResponse;
 
   /** See {@link DelayPlanner.Order#filing}. */
   private CompletableFuture<Long> filing = new CompletableFuture<>();
@@ -106,7 +106,7 @@ final class DelayedFiling {
           return Futures.repeatStep(this::submitNextCandidate);
         })
         .whenComplete((_, _) -> filing.complete(context.session()))
-        .thenApply(_ -> Objects.requireNonNull(lastAnswer))
+        .thenApply(_ -> Objects.requireNonNull(lastResponse))
         .exceptionally(this::throwFailure);
   }
 
@@ -214,7 +214,7 @@ final class DelayedFiling {
     boolean isAdmitted = verdict.status() == PlanStatus.ADMITTED;
     int lastIndex = candidates.getLastIndex();
     if (isAdmitted || index == lastIndex || !visitedIndexes.get(lastIndex)) {
-      lastAnswer = createAnswer(index, plan, verdict);
+      lastResponse = createResponse(index, plan, verdict);
     }
     long position = Positions.parsePosition("position", Objects.requireNonNull(verdict.position()));
     context = context.withSession(Math.max(context.session(), position));
@@ -234,7 +234,7 @@ final class DelayedFiling {
         });
   }
 
-  private FlightAnswer createAnswer(int index, Plan plan, SubmitAnswer verdict) {
+  private FlightAnswer createResponse(int index, Plan plan, SubmitAnswer verdict) {
     List<String> warnings = new ArrayList<>(requested.warnings());
     if (savedIndexes.contains(index) || index > candidates.getLastIndex()) {
       warnings.add("an earlier request filed this plan; another flight needs another reference");

@@ -1,11 +1,11 @@
 package com.nightjar.skyway.server.flight;
 
-import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.ErrorAnswer;
 import com.nightjar.skyway.api.FlightAnswer;
 import com.nightjar.skyway.api.FlightBatchAnswer;
 import com.nightjar.skyway.api.JsonInput;
 import com.nightjar.skyway.api.PlanReader;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.model.Amendment;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.Plan;
@@ -33,7 +33,7 @@ public final class FlightBatch {
   /** It bounds the memory and the answer, since a few coordinates can give many cells. */
   private static final int MAX_CELL_COUNT = 200_000;
 
-  private static final int ANSWER_BYTES_PER_CELL = 18;
+  private static final int RESPONSE_BYTES_PER_CELL = 18;
   private static final List<String> FIELDS = List.of("flights");
 
   private final ApiServices services;
@@ -55,7 +55,7 @@ public final class FlightBatch {
     while (fields.advanceField()) {
       flights =
           input.readList(
-              element -> AnswerJson.formatAnswer(element.readTree()),
+              element -> ResponseJson.formatResponse(element.readTree()),
               FlightBatchAnswer.MAX_FLIGHT_COUNT);
     }
     fields.requireFields(FIELDS);
@@ -116,7 +116,7 @@ public final class FlightBatch {
           "the first %d flights list more than the limit of %d cells; send smaller batches",
           conversions.size(), MAX_CELL_COUNT);
     }
-    context.reserveAnswer(cellCount * ANSWER_BYTES_PER_CELL);
+    context.reserveResponse(cellCount * RESPONSE_BYTES_PER_CELL);
   }
 
   private CompletableFuture<FlightBatchAnswer> fileFlights(

@@ -55,7 +55,7 @@ final class AuthorizationInterceptor implements ServerInterceptor {
   }
 
   /** Returns the lease for the answer of the call whose service method is running. */
-  static BufferBudget.@Nullable Lease getAnswerLease() {
+  static BufferBudget.@Nullable Lease getResponseLease() {
     return LEASE_KEY.get();
   }
 
@@ -88,7 +88,7 @@ final class AuthorizationInterceptor implements ServerInterceptor {
     return guarded.guardListener(
         Contexts.interceptCall(
             Context.current()
-                .withValues(CONTEXT_KEY, authorization, LEASE_KEY, guarded.getAnswerLease())
+                .withValues(CONTEXT_KEY, authorization, LEASE_KEY, guarded.getResponseLease())
                 .withValue(PERMITS_SUSPENDED_KEY, permitsSuspended),
             guarded,
             headers,

@@ -21,8 +21,8 @@ final class CallStarter {
   private final EventExecutor executor;
   private final @Nullable String authorization = AuthorizationInterceptor.getAuthorization();
   private final boolean permitsSuspended = AuthorizationInterceptor.permitsSuspended();
-  private final BufferBudget.@Nullable Lease answerLease =
-      AuthorizationInterceptor.getAnswerLease();
+  private final BufferBudget.@Nullable Lease responseLease =
+      AuthorizationInterceptor.getResponseLease();
 
   /** Must be called in the service method. {@code executor} is the thread that owns the call. */
   CallStarter(ApiServices services, EventExecutor executor) {
@@ -76,7 +76,7 @@ final class CallStarter {
                       CommonFields.parseSession(request),
                       executor,
                       arrivalNanos,
-                      answerLease)
+                      responseLease)
                   .withConsistency(CommonFields.parseConsistency(request))
                   .withResent(CommonFields.isResent(request));
           Lineage lineage = services.config().lineage();

@@ -29,14 +29,14 @@ final class FlightBatchCodec {
     return decoder.decodeFlight(flight);
   }
 
-  static SkywayProto.FlightBatchResponse encodeAnswer(FlightBatchAnswer answer) {
+  static SkywayProto.FlightBatchResponse encodeResponse(FlightBatchAnswer answer) {
     SkywayProto.FlightBatchResponse.Builder response = SkywayProto.FlightBatchResponse.newBuilder();
     for (FlightBatchAnswer.Result result : answer.results()) {
       SkywayProto.FlightResult.Builder entry = response.addResultsBuilder();
       if (result.error() instanceof ErrorAnswer.Detail error) {
         entry.getErrorBuilder().setCode(error.code()).setMessage(error.message());
       } else {
-        entry.setFlight(AnswerEncoder.encodeFlight(Objects.requireNonNull(result.flight())));
+        entry.setFlight(ResponseEncoder.encodeFlight(Objects.requireNonNull(result.flight())));
       }
     }
     return response.build();

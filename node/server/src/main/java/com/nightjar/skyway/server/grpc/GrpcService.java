@@ -96,7 +96,7 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
                     PlanId.parseId(request.getId()),
                     decoder.decodeAmendCall(request),
                     waitMillis,
-                    AnswerEncoder::encodeSubmission));
+                    ResponseEncoder::encodeSubmission));
   }
 
   @Override
@@ -109,7 +109,7 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
             plans
                 .getDryRuns()
                 .checkPlan(context, decoder.decodePlan(request.getPlan()))
-                .thenApply(AnswerEncoder::encodeCheck));
+                .thenApply(ResponseEncoder::encodeCheck));
   }
 
   @Override
@@ -121,7 +121,7 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
         context ->
             reads
                 .getPlan(context, PlanId.parseId(request.getId()))
-                .thenApply(AnswerEncoder::encodePlanAnswer));
+                .thenApply(ResponseEncoder::encodePlanAnswer));
   }
 
   @Override
@@ -197,7 +197,7 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
     answerUnary(
         request,
         observer,
-        context -> reads.getState(context).thenApply(AnswerEncoder::encodeState));
+        context -> reads.getState(context).thenApply(ResponseEncoder::encodeState));
   }
 
   @Override
@@ -226,7 +226,7 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
                         context, decoder.decodeFlight(request), request.getMaxDelaySeconds())
                     : flights.submitFlight(
                         context, decoder.decodeFlight(request), PlanService.DEFAULT_WAIT_MILLIS))
-                .thenApply(AnswerEncoder::encodeFlight));
+                .thenApply(ResponseEncoder::encodeFlight));
   }
 
   @Override
@@ -243,7 +243,7 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
                     FlightBatchCodec.decodeRequests(request, decoder),
                     request.hasMaxDelaySeconds() ? request.getMaxDelaySeconds() : null,
                     PlanService.DEFAULT_WAIT_MILLIS)
-                .thenApply(FlightBatchCodec::encodeAnswer));
+                .thenApply(FlightBatchCodec::encodeResponse));
   }
 
   @Override
@@ -255,7 +255,7 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
         context ->
             flights
                 .convertFlight(context, decoder.decodeFlight(request))
-                .thenApply(AnswerEncoder::encodeFlight));
+                .thenApply(ResponseEncoder::encodeFlight));
   }
 
   @Override
@@ -272,7 +272,7 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
         context ->
             flights
                 .findAlternatives(context, decoder.decodePlan(request.getPlan()), maxDelaySeconds)
-                .thenApply(AnswerEncoder::encodeAlternatives));
+                .thenApply(ResponseEncoder::encodeAlternatives));
   }
 
   @Override
@@ -285,7 +285,7 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
         context ->
             flights
                 .confirmFlight(context, PlanId.parseId(request.getId()))
-                .thenApply(AnswerEncoder::encodeClearance));
+                .thenApply(ResponseEncoder::encodeClearance));
   }
 
   @Override
@@ -301,7 +301,7 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
                     context,
                     decoder.decodePlan(request.getPlan()),
                     request.hasAsOf() ? RequestDecoder.decodeTime(request.getAsOf()) : null)
-                .thenApply(AnswerEncoder::encodePlanAnswer));
+                .thenApply(ResponseEncoder::encodePlanAnswer));
   }
 
   @Override
@@ -314,7 +314,7 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
             services
                 .zones()
                 .syncZones(context, ZoneSyncCodec.decodeRequest(request))
-                .thenApply(ZoneSyncCodec::encodeAnswer));
+                .thenApply(ZoneSyncCodec::encodeResponse));
   }
 
   @Override
@@ -347,7 +347,7 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
                     ReviewRequest.of(
                         request.getAction(),
                         request.hasPlan() ? decoder.decodePlan(request.getPlan()) : null))
-                .thenApply(AnswerEncoder::encodeReviewAnswer));
+                .thenApply(ResponseEncoder::encodeReviewAnswer));
   }
 
   @Override
@@ -396,7 +396,7 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
         context,
         decoder.decodePlan(request.getPlan()),
         waitMillis,
-        AnswerEncoder::encodeSubmission);
+        ResponseEncoder::encodeSubmission);
   }
 
   private ResponseSource<SkywayProto.OccupancyResponse> createOccupancySource(
@@ -411,7 +411,7 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
                     context,
                     () -> {
                       SkywayProto.OccupancyResponse message =
-                          AnswerEncoder.encodeOccupancy(
+                          ResponseEncoder.encodeOccupancy(
                               entries, closed, OCCUPANCY_MESSAGE_ENTRY_COUNT, answer.appliedSet());
                       return new ResponseSource.Batch<>(
                           List.of(message), !entries.hasNext() && !closed.hasNext());
@@ -427,7 +427,7 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
             subscription.readEvents(
                 events ->
                     new ResponseSource.Batch<>(
-                        events.stream().map(AnswerEncoder::encodeEvent).toList(), false),
+                        events.stream().map(ResponseEncoder::encodeEvent).toList(), false),
                 GrpcService::countBytes),
         subscription::close);
   }
@@ -453,7 +453,7 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
                                 .scheduler()
                                 .encodeOutput(
                                     context,
-                                    () -> AnswerEncoder.encodeListing(answer),
+                                    () -> ResponseEncoder.encodeListing(answer),
                                     Message::getSerializedSize),
                         services.responseBudget().reserveResponse(context, answer))));
   }

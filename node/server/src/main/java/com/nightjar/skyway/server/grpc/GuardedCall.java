@@ -53,7 +53,7 @@ final class GuardedCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
   private final int overheadBytes;
   private final BufferBudget.Lease windowLease;
   private final BufferBudget.Lease inputLease;
-  private final BufferBudget.Lease answerLease;
+  private final BufferBudget.Lease responseLease;
   private final BufferBudget.Lease outputLease;
   private String account = BufferBudget.UNVERIFIED_ACCOUNT;
   private Runnable accessCheck = () -> {};
@@ -80,12 +80,12 @@ final class GuardedCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
     timeoutNanos = services.config().idleTimeout().toNanos();
     windowLease = budget.createLease();
     inputLease = budget.createLease();
-    answerLease = budget.createLease();
+    responseLease = budget.createLease();
     outputLease = budget.createLease();
   }
 
-  BufferBudget.Lease getAnswerLease() {
-    return answerLease;
+  BufferBudget.Lease getResponseLease() {
+    return responseLease;
   }
 
   /** Must be called on the connection's event loop. */
@@ -200,11 +200,11 @@ final class GuardedCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
     unsentBytes += ((Message) message).getSerializedSize();
     boolean hasOneResponse = getMethodDescriptor().getType().serverSendsOneMessage();
     if (hasOneResponse) {
-      answerLease.close();
+      responseLease.close();
     }
     if (hasOneResponse && !isWrite()) {
       try {
-        outputLease.reserveAnswer(account, overheadBytes + unsentBytes);
+        outputLease.reserveResponse(account, overheadBytes + unsentBytes);
       } catch (RequestException exception) {
         unsentBytes = 0;
         refuseCall(exception);
@@ -342,7 +342,7 @@ final class GuardedCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
    */
   private void reserveOutput() {
     try {
-      outputLease.reserveAnswer(account, overheadBytes + unsentBytes);
+      outputLease.reserveResponse(account, overheadBytes + unsentBytes);
     } catch (RequestException _) {
       if (outputTimeout == null) {
         outputTimeout =
@@ -371,7 +371,7 @@ final class GuardedCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
       hasReservedWindow = false;
       connection.addReservedWindows(-1);
     }
-    answerLease.close();
+    responseLease.close();
     outputLease.close();
     cancelInputTimeout();
     cancelOutputTimeout();

@@ -26,7 +26,7 @@ final class ZoneSyncCodec {
         Set.copyOf(request.getIgnoreAttributesList()));
   }
 
-  static SkywayProto.ZoneSyncResponse encodeAnswer(ZoneSyncAnswer answer) {
+  static SkywayProto.ZoneSyncResponse encodeResponse(ZoneSyncAnswer answer) {
     SkywayProto.ZoneSyncResponse.Builder builder =
         SkywayProto.ZoneSyncResponse.newBuilder()
             .setZoneCount(answer.zoneCount())

@@ -82,7 +82,7 @@ public final class ApiServer implements AutoCloseable {
   }
 
   /** Writes the answers that the replica has given, ahead of the next poll. */
-  public void flushAnswers() {
+  public void flushResponses() {
     eventLoops.endPollIntervals();
   }
 

@@ -2,8 +2,6 @@ package com.nightjar.skyway.server.http;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.nightjar.skyway.analysis.explanation.ExplanationJson;
-import com.nightjar.skyway.api.AnswerJson;
-import com.nightjar.skyway.api.AnswerWriter;
 import com.nightjar.skyway.api.AreaRequest;
 import com.nightjar.skyway.api.ClearanceAnswer;
 import com.nightjar.skyway.api.ClosedArea;
@@ -15,6 +13,8 @@ import com.nightjar.skyway.api.OccupancyAnswer;
 import com.nightjar.skyway.api.PlanReader;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.RecoveryStatement;
+import com.nightjar.skyway.api.ResponseJson;
+import com.nightjar.skyway.api.ResponseWriter;
 import com.nightjar.skyway.api.ReviewRequest;
 import com.nightjar.skyway.api.RoutingRequest;
 import com.nightjar.skyway.api.SubmitAnswer;
@@ -91,16 +91,16 @@ final class Endpoints {
       case SUBMIT_PLAN -> submitPlan(request, context);
       case AMEND_PLAN -> amendPlan(request, context);
       case CHECK_PLAN ->
-          returnAnswer(services.plans().getDryRuns().checkPlan(context, parsePlan(request)));
+          returnResponse(services.plans().getDryRuns().checkPlan(context, parsePlan(request)));
       case GET_PLAN ->
           services
               .reads()
               .getPlan(context, request.getPlanId())
               .thenApply(answer -> Response.createJson(getHttpStatus(answer.status()), answer));
       case GET_CERTIFICATE ->
-          returnAnswer(services.analysis().getCertificate(context, request.getPlanId()));
+          returnResponse(services.analysis().getCertificate(context, request.getPlanId()));
       case GET_PLAN_ORDER ->
-          returnAnswer(services.analysis().getOrder(context, request.getPlanId()));
+          returnResponse(services.analysis().getOrder(context, request.getPlanId()));
       case EXPLAIN_PLAN ->
           services
               .reads()
@@ -117,19 +117,19 @@ final class Endpoints {
       case FIND_ALTERNATIVES -> findAlternatives(request, context);
       case GET_CLEARANCE -> getClearance(request, context);
       case CLOSE_AREA ->
-          returnAnswer(
+          returnResponse(
               services
                   .closures()
                   .closeArea(context, parsePlan(request), request.getTimeParameter("as_of")));
       case GET_CLOSURE ->
-          returnAnswer(services.closures().getClosure(context, request.getPlanId()));
+          returnResponse(services.closures().getClosure(context, request.getPlanId()));
       case SYNC_ZONES ->
-          returnAnswer(
+          returnResponse(
               services
                   .zones()
                   .syncZones(context, request.body().parseJson(ZoneSyncRequest::readRequest)));
       case CHECK_REVISION ->
-          returnAnswer(
+          returnResponse(
               services
                   .quarantine()
                   .checkRevision(context, request.getPlanId(), parsePlan(request)));
@@ -137,7 +137,7 @@ final class Endpoints {
       case SUBMIT_FLIGHT -> submitFlight(request, context);
       case SUBMIT_FLIGHTS -> submitFlights(request, context);
       case CONVERT_FLIGHT ->
-          returnAnswer(services.flights().convertFlight(context, parseFlight(request)));
+          returnResponse(services.flights().convertFlight(context, parseFlight(request)));
       case LIST_AREA_HISTORY -> listAreaHistory(request, context);
       case LIST_QUARANTINE ->
           services
@@ -146,7 +146,7 @@ final class Endpoints {
               .thenApply(answer -> createListingResponse(context, answer));
       case LIST_STUBS -> listStubs(request, context);
       case GET_FEED -> openFeed(request, context);
-      case GET_STATE -> returnAnswer(services.reads().getState(context));
+      case GET_STATE -> returnResponse(services.reads().getState(context));
       case GET_AIRSPACE -> getAirspace(request, context).thenCompose(Endpoints::returnJson);
       case GET_CONFIGURATION ->
           services
@@ -169,12 +169,14 @@ final class Endpoints {
               .collectStatuses(request.head().getHeader(HttpHeaderNames.AUTHORIZATION))
               .thenApplyAsync(Endpoints::createSuccess, services.workers());
       case GET_USAGE -> layouts.getUsage(context.caller(), request);
-      case GET_IDENTITY -> returnJson(AnswerJson.formatAnswer(describeCaller(context.caller())));
+      case GET_IDENTITY ->
+          returnJson(ResponseJson.formatResponse(describeCaller(context.caller())));
       case GET_GRID -> getGrid(request, context);
-      case GET_STATUS -> returnJson(AnswerJson.formatAnswer(services.statuses().getStatus()));
+      case GET_STATUS -> returnJson(ResponseJson.formatResponse(services.statuses().getStatus()));
       case GET_SUSPENSIONS -> layouts.getSuspensions(context.caller());
       case ADD_SUSPENSION -> layouts.addSuspension(context.caller(), request);
-      case GET_RECOVERY -> returnJson(AnswerJson.formatAnswer(services.recovery().getRecovery()));
+      case GET_RECOVERY ->
+          returnJson(ResponseJson.formatResponse(services.recovery().getRecovery()));
       case SUBMIT_STATEMENT -> submitStatement(request, context);
       case GET_HEALTH -> getHealth();
       case GET_LIVENESS -> getLiveness();
@@ -217,7 +219,7 @@ final class Endpoints {
 
   private static Response createVerdictResponse(SubmitAnswer answer) {
     return Response.createFormattedJson(
-        getHttpStatus(answer.status()), AnswerWriter.formatSubmitAnswer(answer));
+        getHttpStatus(answer.status()), ResponseWriter.formatSubmitAnswer(answer));
   }
 
   private CompletableFuture<Response> listStubs(Request request, RequestContext context) {
@@ -233,7 +235,7 @@ final class Endpoints {
   }
 
   private CompletableFuture<Response> routeCells(RoutingRequest request) {
-    return returnJson(AnswerJson.formatAnswer(services.reads().routeCells(request)));
+    return returnJson(ResponseJson.formatResponse(services.reads().routeCells(request)));
   }
 
   private CompletableFuture<Response> reviewPlan(Request request, RequestContext context) {
@@ -256,7 +258,7 @@ final class Endpoints {
   }
 
   private CompletableFuture<Response> submitFlights(Request request, RequestContext context) {
-    return returnAnswer(
+    return returnResponse(
         new FlightBatch(services, context)
             .submitFlights(
                 request.body().parseJson(input -> FlightBatch.readRequests(input, planReader)),
@@ -446,7 +448,7 @@ final class Endpoints {
   }
 
   private CompletableFuture<Response> findAlternatives(Request request, RequestContext context) {
-    return returnAnswer(
+    return returnResponse(
         services
             .flights()
             .findAlternatives(
@@ -456,7 +458,7 @@ final class Endpoints {
                     "max_delay_seconds", FlightService.DEFAULT_MAX_DELAY_SECONDS)));
   }
 
-  private static CompletableFuture<Response> returnAnswer(CompletableFuture<?> answer) {
+  private static CompletableFuture<Response> returnResponse(CompletableFuture<?> answer) {
     return answer.thenApply(Endpoints::createSuccess);
   }
 
@@ -464,7 +466,7 @@ final class Endpoints {
     if (countCells(answer.closed()) <= MAX_INLINE_ENTRY_COUNT) {
       return createSuccess(answer);
     }
-    ObjectNode fields = AnswerJson.MAPPER.valueToTree(answer.withoutClosures());
+    ObjectNode fields = ResponseJson.MAPPER.valueToTree(answer.withoutClosures());
     fields.remove("closed");
     return streamArray(
         context,
@@ -476,7 +478,7 @@ final class Endpoints {
 
   private Response createOccupancyResponse(RequestContext context, OccupancyAnswer answer) {
     return countCells(answer.closed()) + answer.entries().size() <= MAX_INLINE_ENTRY_COUNT
-        ? Response.createFormattedJson(200, AnswerWriter.formatOccupancyAnswer(answer))
+        ? Response.createFormattedJson(200, ResponseWriter.formatOccupancyAnswer(answer))
         : streamArray(
             context,
             "entries",

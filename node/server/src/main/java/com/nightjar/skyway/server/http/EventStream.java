@@ -1,8 +1,8 @@
 package com.nightjar.skyway.server.http;
 
-import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.ErrorAnswer;
 import com.nightjar.skyway.api.FeedEvent;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.server.feed.FeedService;
 import com.nightjar.skyway.server.request.Failures;
 import java.io.ByteArrayOutputStream;
@@ -54,7 +54,7 @@ final class EventStream implements BodyStream {
   /** JSON escapes line breaks, so a user's text cannot start another field or event. */
   private static void writeEvent(ByteArrayOutputStream output, String fields, Object data) {
     output.writeBytes((fields + "\ndata: ").getBytes(StandardCharsets.US_ASCII));
-    output.writeBytes(AnswerJson.formatAnswer(data));
+    output.writeBytes(ResponseJson.formatResponse(data));
     output.write('\n');
     output.write('\n');
   }

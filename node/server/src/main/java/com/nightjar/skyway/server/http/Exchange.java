@@ -46,7 +46,7 @@ abstract class Exchange {
   private final EventExecutor eventLoop;
   private final RequestBody body = new RequestBody();
   private final ExchangeBudget budget;
-  private final BufferBudget.Lease answerLease;
+  private final BufferBudget.Lease responseLease;
   private State state = State.RECEIVING;
   private @Nullable RequestHead head;
   private @Nullable BodyStream openStream;
@@ -67,7 +67,7 @@ abstract class Exchange {
     this.channel = channel;
     eventLoop = channel.eventLoop();
     budget = new ExchangeBudget(router.createLease(), this::hasManyStreams);
-    answerLease = router.createLease();
+    responseLease = router.createLease();
   }
 
   /** Sends the interim response 100. */
@@ -203,7 +203,7 @@ abstract class Exchange {
                   new Router.Origin(
                       channel,
                       trace,
-                      answerLease,
+                      responseLease,
                       isAuthenticationValid ? headAuthentication : null))
               // whenComplete would wrap each refusal in an exception with a stack trace.
               .handle((result, failure) -> {
@@ -250,7 +250,7 @@ abstract class Exchange {
     resumeTimer();
     hasResponse = true;
     if (result == null || result.stream() == null) {
-      answerLease.close();
+      responseLease.close();
     }
     budget.setAccount(
         Objects.requireNonNullElse(trace.getOperator(), BufferBudget.TOKENLESS_ACCOUNT));
@@ -354,7 +354,7 @@ abstract class Exchange {
   }
 
   private void closeStream() {
-    answerLease.close();
+    responseLease.close();
     if (openStream != null) {
       openStream.close();
       openStream = null;

@@ -64,7 +64,7 @@ final class ExchangeBudget {
       if (isExempt(BufferBudget.STREAM_BYTES + byteCount)) {
         lease.releaseBytes();
       } else {
-        lease.reserveAnswer(account, BufferBudget.STREAM_BYTES + byteCount);
+        lease.reserveResponse(account, BufferBudget.STREAM_BYTES + byteCount);
       }
       return null;
     } catch (RequestException refusal) {

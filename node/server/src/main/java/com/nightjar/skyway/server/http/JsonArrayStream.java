@@ -1,7 +1,7 @@
 package com.nightjar.skyway.server.http;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import com.nightjar.skyway.api.AnswerJson;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.server.request.ReadScheduler;
 import com.nightjar.skyway.server.request.RequestContext;
 import java.io.ByteArrayOutputStream;
@@ -40,7 +40,7 @@ final class JsonArrayStream implements BodyStream {
     this.context = context;
     this.closeAction = closeAction;
     try {
-      generator = AnswerJson.MAPPER.createGenerator(output);
+      generator = ResponseJson.MAPPER.createGenerator(output);
       generator.writeStartObject();
       generator.writeArrayFieldStart(arrayName);
     } catch (IOException exception) {

@@ -1,8 +1,8 @@
 package com.nightjar.skyway.server.http;
 
-import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.ClusterAnswer;
 import com.nightjar.skyway.api.LayoutStep;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.api.SuspensionJson;
 import com.nightjar.skyway.membership.Layout;
 import com.nightjar.skyway.membership.ProvisionalSuspensions;
@@ -66,7 +66,7 @@ final class LayoutEndpoints {
               layout.id(),
               layout.topology(),
               currentLineage,
-              ByteBuffer.wrap(AnswerJson.formatAnswer(answer)));
+              ByteBuffer.wrap(ResponseJson.formatResponse(answer)));
       clusterDocument = document;
     }
     return CompletableFuture.completedFuture(

@@ -1,7 +1,7 @@
 package com.nightjar.skyway.server.http;
 
-import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.JsonInput;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.server.read.PageRequest;
@@ -58,7 +58,7 @@ record Request(RequestHead head, Target target, RequestBody.Bytes body) {
     try {
       return text == null
           ? null
-          : JsonInput.parseDocument(AnswerJson.formatAnswer(text), JsonInput::readTimeNanos);
+          : JsonInput.parseDocument(ResponseJson.formatResponse(text), JsonInput::readTimeNanos);
     } catch (RequestException _) {
       throw RequestException.createInvalid(
           "%s is \"%.64s\", expected an RFC 3339 time, with + escaped as %%2B", name, text);

@@ -1,8 +1,8 @@
 package com.nightjar.skyway.server.http;
 
-import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.AppliedSet;
 import com.nightjar.skyway.api.ErrorAnswer;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.server.admission.Refusal;
 import com.nightjar.skyway.server.request.UnknownPlanException;
@@ -42,7 +42,7 @@ record Response(
   }
 
   static Response createJson(int status, Object answer) {
-    return createFormattedJson(status, ByteBuffer.wrap(AnswerJson.formatAnswer(answer)));
+    return createFormattedJson(status, ByteBuffer.wrap(ResponseJson.formatResponse(answer)));
   }
 
   static Response createFormattedJson(int status, ByteBuffer json) {

@@ -101,7 +101,7 @@ final class Router {
   record Origin(
       Channel channel,
       RequestTrace trace,
-      BufferBudget.Lease answerLease,
+      BufferBudget.Lease responseLease,
       @Nullable CompletableFuture<Caller> authentication) {}
 
   /** Starts a request on the event loop of {@code channel}. The future completes on any thread. */
@@ -235,7 +235,7 @@ final class Router {
                   session,
                   channel.eventLoop(),
                   trace.getStartNanos(),
-                  origin.answerLease()),
+                  origin.responseLease()),
               trace);
         };
     if (authentication.state() == Future.State.SUCCESS) {

@@ -27,7 +27,7 @@ public final class BufferBudget {
   public static final long EXCESS_TIMEOUT_SECONDS = 3;
 
   private static final long MAX_REQUEST_BYTES = 128L << 20;
-  private static final long MAX_ANSWER_BYTES = 256L << 20;
+  private static final long MAX_RESPONSE_BYTES = 256L << 20;
 
   private final SharedQuota anonymousQuota =
       new SharedQuota("bytes of requests without a verified token", 64L << 20);
@@ -43,23 +43,23 @@ public final class BufferBudget {
   private final SharedQuota windowExtensionQuota =
       new SharedQuota("bytes of enlarged flow-control windows", 48L << 20);
   private final SharedQuota answerQuota =
-      SharedQuota.createWithReserve("bytes of unsent answers", MAX_ANSWER_BYTES);
+      SharedQuota.createWithReserve("bytes of unsent answers", MAX_RESPONSE_BYTES);
 
   /**
    * Returns the action that releases the reservation, to be run once. What {@code lease} already
    * holds never counts against the request, so it succeeds if it is alone.
    */
-  public Runnable reserveAnswerRemainder(String account, long byteCount, @Nullable Lease lease) {
+  public Runnable reserveResponseRemainder(String account, long byteCount, @Nullable Lease lease) {
     return answerQuota.reserveAmount(
-        account, byteCount, lease == null ? 0 : lease.getAnswerBytes());
+        account, byteCount, lease == null ? 0 : lease.getResponseBytes());
   }
 
   /** Returns the action that releases the reservation, to be run once. */
-  public Runnable reserveLargeAnswer(String account, long byteCount) {
-    if (byteCount > MAX_ANSWER_BYTES) {
+  public Runnable reserveLargeResponse(String account, long byteCount) {
+    if (byteCount > MAX_RESPONSE_BYTES) {
       throw RequestException.createLimitExceeded(
           "the answer needs over %d MiB of memory; read a smaller area or page",
-          MAX_ANSWER_BYTES >> 20);
+          MAX_RESPONSE_BYTES >> 20);
     }
     return answerQuota.reserveAmount(account, byteCount);
   }
@@ -120,19 +120,19 @@ public final class BufferBudget {
     /**
      * The previous reservation is released first, so that a growing answer does not refuse itself.
      */
-    public synchronized void reserveAnswer(String account, long byteCount) {
+    public synchronized void reserveResponse(String account, long byteCount) {
       requireOpen();
       releaseBytes();
       SharedQuota quota = findCommonQuota(account, byteCount);
       release =
           quota == null
-              ? reserveLargeAnswer(account, byteCount)
+              ? reserveLargeResponse(account, byteCount)
               : quota.reserveAmount(account, byteCount);
       answerBytes = quota == null ? byteCount : 0;
     }
 
     /** Returns what the lease holds of the quota of large answers. */
-    public synchronized long getAnswerBytes() {
+    public synchronized long getResponseBytes() {
       return answerBytes;
     }
 

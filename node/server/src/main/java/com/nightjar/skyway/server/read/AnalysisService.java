@@ -107,7 +107,7 @@ public final class AnalysisService {
   private <T> CompletableFuture<T> analyzePlan(
       RequestContext context,
       PlanId id,
-      BiFunction<DecidedPlan, List<DecidedPlan>, T> createAnswer) {
+      BiFunction<DecidedPlan, List<DecidedPlan>, T> createResponse) {
     context.caller().authorizeReading();
     refuseChange(id);
     CompletableFuture<T> answer =
@@ -132,7 +132,7 @@ public final class AnalysisService {
                                   RelatedPlans.addRuleChanges(
                                       plan, related, configuration, airspace.get()),
                               analyses.getExecutor()),
-                  related -> createAnswer.apply(plan, related));
+                  related -> createResponse.apply(plan, related));
             });
     return RemovedPlans.reportRemoval(replica, context, id, answer);
   }

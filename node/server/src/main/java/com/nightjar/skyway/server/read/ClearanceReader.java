@@ -98,7 +98,7 @@ public final class ClearanceReader {
     Denial ownDenial = findOwnDenial(decided, flight, nowNanos);
     if (window == null || ownDenial != null) {
       ReadBound latest = new ReadBound(context.session(), ReadBound.Mode.LATEST);
-      return createAnswer(context, decided, flight, latest, ownDenial, List.of());
+      return createResponse(context, decided, flight, latest, ownDenial, List.of());
     }
     boolean isEarly = nowNanos <= FlightStarts.getClearanceNanos(window.startNanos());
     // A read just after the deadline waits for it, unless positions lag and would take too long.
@@ -116,7 +116,7 @@ public final class ClearanceReader {
           boolean isOpen =
               result.value().stream()
                   .allMatch(area -> flight.isEmergency() && !area.bindsEmergencies());
-          return createAnswer(
+          return createResponse(
               context,
               decided,
               flight,
@@ -141,7 +141,7 @@ public final class ClearanceReader {
   }
 
   /** {@code denialIfActive} applies unless the plan is replaced at {@code bound}. */
-  private CompletableFuture<ClearanceAnswer> createAnswer(
+  private CompletableFuture<ClearanceAnswer> createResponse(
       RequestContext context,
       DecidedPlan decided,
       Plan flight,

@@ -117,7 +117,7 @@ public final class ClosureFinder {
                           byteCount.addAndGet(estimateBytes(periods));
                         }
                       }
-                      context.reserveAnswer(
+                      context.reserveResponse(
                           byteCount.get() + Math.min(MAX_BUFFER_BYTES, 16 * byteCount.get()));
                       return true;
                     })

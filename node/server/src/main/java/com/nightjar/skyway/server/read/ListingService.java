@@ -167,7 +167,7 @@ public final class ListingService {
           List<PlanRecord> stubs =
               result.value().records().stream().map(PlanStubs::createStub).toList();
           StubPageAnswer answer = StubPageAnswer.of(stubs, result.value().completeThrough());
-          context.reserveAnswer(answer.stubs().length());
+          context.reserveResponse(answer.stubs().length());
           return answer;
         });
   }
@@ -183,7 +183,7 @@ public final class ListingService {
           context.requireCurrent(result.isStale());
           return replica
               .scanActivePlans(context, query, result, request.after(), page::addRecord)
-              .thenCompose(isComplete -> page.createAnswer(result.through(), isComplete, null));
+              .thenCompose(isComplete -> page.createResponse(result.through(), isComplete, null));
         });
   }
 
@@ -238,7 +238,7 @@ public final class ListingService {
                           && (requiresCurrent
                               || page.records.isEmpty()
                               || page.records.stream().anyMatch(PlanRecord::isActive)));
-                  return page.createAnswer(
+                  return page.createResponse(
                       start.through(), isComplete, findArchivedThrough(listing));
                 }));
   }
@@ -312,9 +312,9 @@ public final class ListingService {
       return records.size() < limit && retainedBytes < maxBytes;
     }
 
-    CompletableFuture<ListingAnswer> createAnswer(
+    CompletableFuture<ListingAnswer> createResponse(
         long through, boolean isComplete, @Nullable String archivedThrough) {
-      context.reserveAnswer(retainedBytes + BUFFER_FACTOR * maxRecordBytes);
+      context.reserveResponse(retainedBytes + BUFFER_FACTOR * maxRecordBytes);
       String nextAfter =
           isComplete ? null : Positions.formatPosition(records.getLast().getPosition());
       return disclosure

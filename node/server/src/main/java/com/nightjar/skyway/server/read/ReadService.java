@@ -245,7 +245,7 @@ public final class ReadService {
             bound,
             /* isContinuation= */ true,
             plan -> {
-              context.reserveAnswer(byteCount.addAndGet(plan.plan().content().length));
+              context.reserveResponse(byteCount.addAndGet(plan.plan().content().length));
               stateById.put(plan.getId(), new PlanState(plan, null));
             })
         .thenApply(_ -> stateById);

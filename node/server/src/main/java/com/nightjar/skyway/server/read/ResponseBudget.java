@@ -35,11 +35,11 @@ public final class ResponseBudget {
 
   /** Returns the action that releases the reservation, to be run once. */
   public Runnable reserveResponse(RequestContext context, GridAnswer answer) {
-    return buffers.reserveLargeAnswer(
+    return buffers.reserveLargeResponse(
         context.account(), BUFFER_BYTES + answer.cells().size() * GRID_CELL_BYTES);
   }
 
   private Runnable reserveRemainder(RequestContext context, long byteCount) {
-    return buffers.reserveAnswerRemainder(context.account(), byteCount, context.answerLease());
+    return buffers.reserveResponseRemainder(context.account(), byteCount, context.responseLease());
   }
 }

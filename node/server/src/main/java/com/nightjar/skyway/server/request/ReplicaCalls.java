@@ -335,7 +335,7 @@ public final class ReplicaCalls {
             bound,
             /* isContinuation= */ false,
             plan -> {
-              context.reserveAnswer(byteCount.addAndGet(plan.plan().content().length));
+              context.reserveResponse(byteCount.addAndGet(plan.plan().content().length));
               planById.put(plan.getId(), plan);
             })
         .thenApply(_ -> planById);

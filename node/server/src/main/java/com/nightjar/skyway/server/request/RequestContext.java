@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param account the share of the {@link ReadScheduler} that pays for the request. Only the names
  *     of internal accounts contain NUL
  * @param arrivalNanos the {@link System#nanoTime} at which the request arrived
- * @param answerLease holds the memory of the answer, and is closed once that is sent or the client
- *     has left. It is null for work without a client
+ * @param responseLease holds the memory of the answer, and is closed once that is sent or the
+ *     client has left. It is null for work without a client
  * @param isResent whether the request states that a salvage has lost its plan
  */
 public record RequestContext(
@@ -32,7 +32,7 @@ public record RequestContext(
     Consistency consistency,
     String account,
     long arrivalNanos,
-    BufferBudget.@Nullable Lease answerLease,
+    BufferBudget.@Nullable Lease responseLease,
     boolean isResent) {
   /** Creates the context of work that starts now. */
   public RequestContext(
@@ -57,7 +57,7 @@ public record RequestContext(
       long session,
       Executor executor,
       long arrivalNanos,
-      BufferBudget.@Nullable Lease answerLease) {
+      BufferBudget.@Nullable Lease responseLease) {
     this(
         caller,
         session,
@@ -65,7 +65,7 @@ public record RequestContext(
         Consistency.DEFAULT,
         getAccount(caller),
         arrivalNanos,
-        answerLease,
+        responseLease,
         /* isResent= */ false);
   }
 
@@ -75,7 +75,7 @@ public record RequestContext(
 
   public RequestContext withConsistency(Consistency newConsistency) {
     return new RequestContext(
-        caller, session, executor, newConsistency, account, arrivalNanos, answerLease, isResent);
+        caller, session, executor, newConsistency, account, arrivalNanos, responseLease, isResent);
   }
 
   public RequestContext withResent(boolean newIsResent) {
@@ -88,13 +88,13 @@ public record RequestContext(
             consistency,
             account,
             arrivalNanos,
-            answerLease,
+            responseLease,
             newIsResent);
   }
 
   public RequestContext withSession(long newSession) {
     return new RequestContext(
-        caller, newSession, executor, consistency, account, arrivalNanos, answerLease, isResent);
+        caller, newSession, executor, consistency, account, arrivalNanos, responseLease, isResent);
   }
 
   /** Returns what is left of {@code waitMillis}, counted from the request's arrival. */
@@ -104,16 +104,16 @@ public record RequestContext(
   }
 
   /** States that the answer now holds {@code byteCount}, or raises {@link RequestException}. */
-  public void reserveAnswer(long byteCount) {
-    if (answerLease != null && byteCount > BufferBudget.MAX_SMALL_BYTES) {
-      answerLease.reserveAnswer(account, byteCount);
+  public void reserveResponse(long byteCount) {
+    if (responseLease != null && byteCount > BufferBudget.MAX_SMALL_BYTES) {
+      responseLease.reserveResponse(account, byteCount);
     }
   }
 
   /** Ends a read whose client has left or has lost its access. */
   public void requireOpen() {
-    if (answerLease != null) {
-      answerLease.requireOpen();
+    if (responseLease != null) {
+      responseLease.requireOpen();
     }
     caller.accessCheck().run();
   }

@@ -1,6 +1,6 @@
 package com.nightjar.skyway.server.runtime;
 
-import com.nightjar.skyway.api.AnswerJson;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.storage.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -21,7 +21,7 @@ final class GossipedValue<T> {
     value = emptyValue;
     try {
       if (Files.exists(file)) {
-        value = AnswerJson.parseAnswer(Files.readAllBytes(file), type);
+        value = ResponseJson.parseResponse(Files.readAllBytes(file), type);
       }
     } catch (IOException error) {
       LoggerFactory.getLogger(GossipedValue.class)
@@ -39,7 +39,7 @@ final class GossipedValue<T> {
     if (!merged.equals(value)) {
       try {
         DurableFiles.createDirectory(file.resolveSibling(""));
-        DurableFiles.replaceFile(file, AnswerJson.formatAnswer(merged));
+        DurableFiles.replaceFile(file, ResponseJson.formatResponse(merged));
       } catch (IOException error) {
         throw new UncheckedIOException(error);
       }

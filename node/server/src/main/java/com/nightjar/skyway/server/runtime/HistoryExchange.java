@@ -1,6 +1,6 @@
 package com.nightjar.skyway.server.runtime;
 
-import com.nightjar.skyway.api.AnswerJson;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.membership.ClusterLayouts;
 import com.nightjar.skyway.membership.Layout;
 import com.nightjar.skyway.model.BinaryReader;
@@ -47,7 +47,7 @@ final class HistoryExchange {
                 .sendRequest(
                     LayoutGossip.createAddress(node),
                     LayoutDocument.HISTORY,
-                    AnswerJson.formatAnswer(new Request(layoutId, nodeName, after)))
+                    ResponseJson.formatResponse(new Request(layoutId, nodeName, after)))
                 .thenApplyAsync(HistoryExchange::decodeResponse, Thread::startVirtualThread)
                 .thenAccept(onResponse);
       }
@@ -60,7 +60,8 @@ final class HistoryExchange {
         LayoutDocument.HISTORY,
         (document, isSender) -> {
           try {
-            return readPage(generations, AnswerJson.parseAnswer(document, Request.class), isSender)
+            return readPage(
+                    generations, ResponseJson.parseResponse(document, Request.class), isSender)
                 .thenApplyAsync(HistoryExchange::encodeResponse, Thread::startVirtualThread);
           } catch (IOException error) {
             return CompletableFuture.failedFuture(error);

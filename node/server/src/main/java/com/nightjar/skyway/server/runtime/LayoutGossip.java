@@ -1,6 +1,6 @@
 package com.nightjar.skyway.server.runtime;
 
-import com.nightjar.skyway.api.AnswerJson;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.membership.ClusterLayouts;
 import com.nightjar.skyway.membership.NodeMoves;
 import com.nightjar.skyway.membership.ProvisionalSuspensions;
@@ -86,7 +86,8 @@ final class LayoutGossip {
     this.nodeName = nodeName;
     this.ownLayouts = ownLayouts;
     listener.setLayoutSource(kind ->
-        AnswerJson.formatAnswer(kind == LayoutDocument.FULL ? ownLayouts.get() : createSummary()));
+        ResponseJson.formatResponse(
+            kind == LayoutDocument.FULL ? ownLayouts.get() : createSummary()));
     listener.setRequestHandler(LayoutDocument.MOVE, this::receiveMove);
   }
 
@@ -197,12 +198,12 @@ final class LayoutGossip {
         exchangeMoves(peer, own.clusterId(), summary.moves());
         restoredStart.addPositions(summary.startPositions());
         startedShards.addShards(summary.startedShards());
-        restoredStart.recordAnswer(peer.name(), startPosition);
+        restoredStart.recordResponse(peer.name(), startPosition);
       }
       if (own.isBehind(summary.layouts())) {
         receiver.accept(queryPeer(peer, LayoutDocument.FULL, ClusterLayouts.class));
       } else if (summary.layouts().isBehind(own)) {
-        listener.offerLayout(peer, AnswerJson.formatAnswer(ownLayouts.get())).join();
+        listener.offerLayout(peer, ResponseJson.formatResponse(ownLayouts.get())).join();
       }
       // A peer with later layouts knows more than its started shards say.
       if (own.clusterId().equals(summary.layouts().clusterId())
@@ -224,7 +225,9 @@ final class LayoutGossip {
         && move.count() > peerMoves.getMoveCount(nodeName)) {
       listener
           .sendRequest(
-              peer, LayoutDocument.MOVE, AnswerJson.formatAnswer(new MoveNotice(clusterId, move)))
+              peer,
+              LayoutDocument.MOVE,
+              ResponseJson.formatResponse(new MoveNotice(clusterId, move)))
           .exceptionally(_ -> null)
           .join();
     }
@@ -235,7 +238,7 @@ final class LayoutGossip {
    */
   private CompletableFuture<byte[]> receiveMove(byte[] document, Predicate<String> isSender) {
     try {
-      MoveNotice notice = AnswerJson.parseAnswer(document, MoveNotice.class);
+      MoveNotice notice = ResponseJson.parseResponse(document, MoveNotice.class);
       String name = notice.move().node().name();
       ClusterLayouts layouts = ownLayouts.get();
       if (!layouts.clusterId().equals(notice.clusterId())
@@ -255,6 +258,6 @@ final class LayoutGossip {
   }
 
   private <T> T queryPeer(PeerAddress peer, LayoutDocument kind, Class<T> type) throws IOException {
-    return AnswerJson.parseAnswer(listener.queryLayout(peer, kind).join(), type);
+    return ResponseJson.parseResponse(listener.queryLayout(peer, kind).join(), type);
   }
 }

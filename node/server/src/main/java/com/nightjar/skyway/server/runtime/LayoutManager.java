@@ -1,6 +1,6 @@
 package com.nightjar.skyway.server.runtime;
 
-import com.nightjar.skyway.api.AnswerJson;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.membership.ClusterLayouts;
 import com.nightjar.skyway.membership.HandoverCheck;
 import com.nightjar.skyway.membership.Layout;
@@ -161,7 +161,7 @@ final class LayoutManager {
             listener,
             historyExchange,
             failure,
-            api::flushAnswers,
+            api::flushResponses,
             lockListener);
     historyExchange.startServing(generations);
     versions.startReporting(this);
@@ -414,7 +414,7 @@ final class LayoutManager {
   private void receiveOffer(byte[] document) {
     ClusterLayouts offered;
     try {
-      offered = AnswerJson.parseAnswer(document, ClusterLayouts.class);
+      offered = ResponseJson.parseResponse(document, ClusterLayouts.class);
     } catch (IOException error) {
       throw new UncheckedIOException(error);
     }

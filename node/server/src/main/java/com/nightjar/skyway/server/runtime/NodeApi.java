@@ -55,10 +55,10 @@ final class NodeApi {
     }
   }
 
-  void flushAnswers() {
+  void flushResponses() {
     ApiServer running = server;
     if (running != null) {
-      running.flushAnswers();
+      running.flushResponses();
     }
   }
 

@@ -85,7 +85,7 @@ final class RestoredStart {
   }
 
   /** Records the answer to a request that was sent when {@code lowestPosition} was known. */
-  void recordAnswer(String peerName, long lowestPosition) {
+  void recordResponse(String peerName, long lowestPosition) {
     answeredPositionsByNode.merge(peerName, lowestPosition, Math::max);
   }
 

@@ -1,6 +1,6 @@
 package com.nightjar.skyway.server.runtime;
 
-import com.nightjar.skyway.api.AnswerJson;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.membership.Layout;
 import com.nightjar.skyway.model.BinaryReader;
 import com.nightjar.skyway.model.BinaryWriter;
@@ -77,7 +77,7 @@ final class StoreRepair {
         LayoutDocument.PLANS,
         (document, isSender) -> {
           try {
-            Request request = AnswerJson.parseAnswer(document, Request.class);
+            Request request = ResponseJson.parseResponse(document, Request.class);
             StoreRepair repair =
                 generations.findReplica(request.layoutId()).orElseThrow().getStoreRepair();
             if (!repair.layout.hasNode(request.nodeName()) || !isSender.test(request.nodeName())) {
@@ -157,7 +157,7 @@ final class StoreRepair {
             .sendRequest(
                 LayoutGossip.createAddress(layout.findNode(peer).orElseThrow()),
                 LayoutDocument.PLANS,
-                AnswerJson.formatAnswer(request))
+                ResponseJson.formatResponse(request))
             .orTimeout(PEER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
             .exceptionally(_ -> null)
             .join();

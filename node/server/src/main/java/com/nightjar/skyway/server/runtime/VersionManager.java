@@ -1,6 +1,6 @@
 package com.nightjar.skyway.server.runtime;
 
-import com.nightjar.skyway.api.AnswerJson;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.membership.VersionReport;
 import com.nightjar.skyway.membership.VersionState;
 import com.nightjar.skyway.model.ClusterVersion;
@@ -107,7 +107,7 @@ final class VersionManager {
 
   private CompletableFuture<?> queryNodes(
       List<Topology.Node> nodes, Request request, VersionEdit edit) {
-    byte[] json = AnswerJson.formatAnswer(request);
+    byte[] json = ResponseJson.formatResponse(request);
     return CompletableFuture.allOf(
         nodes.stream().map(node -> queryNode(node, json, edit)).toArray(CompletableFuture[]::new));
   }
@@ -145,7 +145,7 @@ final class VersionManager {
           if (failure.hasFailed()) {
             throw new IllegalStateException("the pin may not be durable");
           }
-          return AnswerJson.formatAnswer(createReport());
+          return ResponseJson.formatResponse(createReport());
         },
         Thread::startVirtualThread);
   }
@@ -187,7 +187,7 @@ final class VersionManager {
 
   private static <T> T parseJson(byte[] json, Class<T> type) {
     try {
-      return AnswerJson.parseAnswer(json, type);
+      return ResponseJson.parseResponse(json, type);
     } catch (IOException error) {
       throw new UncheckedIOException(error);
     }

@@ -1,8 +1,8 @@
 package com.nightjar.skyway.server.salvage;
 
-import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.ConflictAnswer;
 import com.nightjar.skyway.api.ListedPlan;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.membership.Layout;
 import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.ConfigurationChange;
@@ -160,11 +160,11 @@ public final class Salvage {
             summary ->
                 ClusterFileWriter.writePrivateFile(
                     getReportFile(backupFile),
-                    AnswerJson.MAPPER
+                    ResponseJson.MAPPER
                             .writerWithDefaultPrettyPrinter()
                             .writeValueAsString(
-                                AnswerJson.MAPPER.readTree(
-                                    AnswerJson.formatAnswer(createReport.apply(summary))))
+                                ResponseJson.MAPPER.readTree(
+                                    ResponseJson.formatResponse(createReport.apply(summary))))
                         + "\n")));
   }
 

@@ -3,7 +3,7 @@ package com.nightjar.skyway.server.security;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.nightjar.skyway.api.AnswerJson;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.server.cluster.SecurityFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,7 +22,7 @@ public final class IssuerFiles {
     if (!Files.exists(issuersPath)) {
       return;
     }
-    JsonNode issuers = AnswerJson.MAPPER.readTree(issuersPath.toFile());
+    JsonNode issuers = ResponseJson.MAPPER.readTree(issuersPath.toFile());
     for (String field : TrustedIssuer.FILE_FIELDS) {
       for (JsonNode issuer : issuers.findParents(field)) {
         Path name = Path.of(issuer.path(field).asText()).normalize();
@@ -46,7 +46,7 @@ public final class IssuerFiles {
     if (Files.exists(issuersPath)) {
       JsonNode issuers;
       try {
-        issuers = AnswerJson.MAPPER.readTree(issuersPath.toFile());
+        issuers = ResponseJson.MAPPER.readTree(issuersPath.toFile());
       } catch (JsonProcessingException _) {
         // TrustedIssuer reports the error, with its location.
         return paths;

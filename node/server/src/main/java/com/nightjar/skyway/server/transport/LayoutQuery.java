@@ -164,7 +164,7 @@ final class LayoutQuery {
             .group(eventLoop)
             .channel(EpollSocketChannel.class)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-            .handler(new AnswerHandler(peerName, kind, offer, answer))
+            .handler(new ResponseHandler(peerName, kind, offer, answer))
             .connect(address);
     attempt.addListener(_ -> {
       if (!attempt.isSuccess()) {
@@ -178,13 +178,13 @@ final class LayoutQuery {
         });
   }
 
-  private final class AnswerHandler extends SimpleChannelInboundHandler<ByteBuf> {
+  private final class ResponseHandler extends SimpleChannelInboundHandler<ByteBuf> {
     private final String peerName;
     private final LayoutDocument kind;
     private final byte @Nullable [] offer;
     private final CompletableFuture<byte[]> answer;
 
-    AnswerHandler(
+    ResponseHandler(
         String peerName,
         LayoutDocument kind,
         byte @Nullable [] offer,

@@ -30,7 +30,7 @@ final class TrafficEndpoint {
   private final TrafficClass trafficClass;
   private final EventLoop eventLoop;
   private final MessageHandler handler;
-  private final @Nullable PeerLink[] links;
+  private final @Nullable TransportLink[] links;
   private final DatagramEndpoint datagramEndpoint;
   private final List<Channel> unflushedChannels = new ArrayList<>();
   private final Runnable flushTask = this::flushChannels;
@@ -46,7 +46,7 @@ final class TrafficEndpoint {
     this.trafficClass = trafficClass;
     this.eventLoop = eventLoop;
     this.handler = handler;
-    this.links = new PeerLink[context.getConfig().peers().size()];
+    this.links = new TransportLink[context.getConfig().peers().size()];
     this.datagramEndpoint = new DatagramEndpoint(context, eventLoop);
   }
 
@@ -88,10 +88,10 @@ final class TrafficEndpoint {
     return handler;
   }
 
-  PeerLink getLink(int peerNode) {
-    PeerLink link = links[peerNode];
+  TransportLink getLink(int peerNode) {
+    TransportLink link = links[peerNode];
     if (link == null) {
-      link = new PeerLink(this, peerNode);
+      link = new TransportLink(this, peerNode);
       links[peerNode] = link;
     }
     return link;

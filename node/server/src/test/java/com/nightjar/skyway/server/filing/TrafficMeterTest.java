@@ -3,7 +3,7 @@ package com.nightjar.skyway.server.filing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import com.nightjar.skyway.api.AnswerJson;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.sharding.SampledPlan;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -48,11 +48,11 @@ class TrafficMeterTest {
   @Test
   void restoredSamplePrecedesNewPlans() throws Exception {
     recordPlans(1, 100, 100);
-    byte[] saved = AnswerJson.formatAnswer(meter.copyLevels());
+    byte[] saved = ResponseJson.formatResponse(meter.copyLevels());
     TrafficMeter restarted = new TrafficMeter(() -> timeMillis + 1000);
     restarted.recordPlan(2, new int[] {2});
 
-    restarted.restoreLevels(AnswerJson.MAPPER.readValue(saved, SampledPlan[][].class));
+    restarted.restoreLevels(ResponseJson.MAPPER.readValue(saved, SampledPlan[][].class));
 
     assertThat(restarted.listPlans(0))
         .hasSize(meter.listPlans(0).size() + 1)

@@ -266,7 +266,7 @@ class GrpcApiTest {
   @Test
   void streamingSubmitBoundsOutstandingPlansAndSurvivesRefusals() throws Exception {
     int planCount = 2 * SubmitStream.MAX_OUTSTANDING_COUNT;
-    CompletableFuture<Void> resumption = server.getReplica().pauseAnswers();
+    CompletableFuture<Void> resumption = server.getReplica().pauseResponses();
     ResultCollector results = new ResultCollector();
     StreamObserver<SkywayProto.SubmitRequest> requests =
         SkywayGrpc.newStub(acme.getChannel()).submitPlans(results);

@@ -160,7 +160,7 @@ final class BufferLimitsTest {
       BufferBudget.Lease lease = services.bufferBudget().createLease();
       RequestContext context = new RequestContext(Caller.UNRESTRICTED, 0, Runnable::run, 0, lease);
       OccupancyAnswer answer = new OccupancyAnswer(List.of(), AppliedSet.of(0));
-      lease.reserveAnswer(context.account(), 150 << 20);
+      lease.reserveResponse(context.account(), 150 << 20);
 
       services.responseBudget().reserveResponse(context, answer).run();
 
@@ -286,7 +286,7 @@ final class BufferLimitsTest {
     List<SocketChannel> sockets = new ArrayList<>();
     try (TestServer insecure = TestServer.startInsecure(Duration.ofMinutes(10));
         Selector selector = Selector.open()) {
-      var _ = insecure.getReplica().pauseAnswers();
+      var _ = insecure.getReplica().pauseResponses();
       String fields = "GET /v1/live HTTP/1.1\r\n" + "a:b\r\n".repeat(5000);
       byte[] head =
           (isPipelined ? "GET /v1/state HTTP/1.1\r\n\r\n" + fields + "\r\n" : fields)

@@ -2,11 +2,11 @@ package com.nightjar.skyway.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.AreaRequest;
 import com.nightjar.skyway.api.ClearanceAnswer;
 import com.nightjar.skyway.api.ClosedArea;
 import com.nightjar.skyway.api.OccupancyAnswer;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Constraint;
@@ -95,13 +95,13 @@ final class ClosedAreasTest {
         body.writeBytes(ByteBufUtil.getBytes(chunk.content()));
       } while (!chunk.isLast());
 
-      assertThat(AnswerJson.MAPPER.readValue(body.toByteArray(), Object.class))
+      assertThat(ResponseJson.MAPPER.readValue(body.toByteArray(), Object.class))
           .isEqualTo(Map.of("entries", List.of(1), "closed", reasons, "count", 2));
     }
   }
 
   @Test
-  void chargesPeriodsOfUnreadAnswers() throws Exception {
+  void chargesPeriodsOfUnreadResponses() throws Exception {
     Window window = Window.createOpenEnded(TestServer.WINDOW.startNanos());
     try (TestServer server = TestServer.startInsecure();
         Http2TestConnection connection = new Http2TestConnection(server)) {

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nightjar.skyway.api.AirspaceJson;
-import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.FlightAnswer;
 import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.ListingAnswer;
 import com.nightjar.skyway.api.PlanStatus;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.FilingDeadline;
@@ -200,7 +200,8 @@ class DelayedFilingTest {
         .getReplica()
         .savePlan(
             booking,
-            AirspaceJson.parseAirspace(AnswerJson.formatAnswer(Map.of("default_noise_db", 75))));
+            AirspaceJson.parseAirspace(
+                ResponseJson.formatResponse(Map.of("default_noise_db", 75))));
 
     assertThat(sendFlight(flight, 600).parseSuccess(FlightAnswer.class).plan()).isEqualTo(booking);
   }
@@ -296,7 +297,7 @@ class DelayedFilingTest {
   private TestClient.Reply sendFlight(Plan flight, int maxDelaySeconds) throws Exception {
     return client.sendPost(
         "/v1/flights?max_delay_seconds=" + maxDelaySeconds,
-        AnswerJson.formatAnswer(Map.of("plan", flight)));
+        ResponseJson.formatResponse(Map.of("plan", flight)));
   }
 
   private FlightAnswer submitAfter(Plan concurrentPlan) throws Exception {

@@ -85,7 +85,7 @@ class Http2ProtocolTest {
   void sendsGoAwayAtShutdownAndAnswersRequestInProgress() throws Exception {
     try (TestServer server = TestServer.startInsecure();
         Http2TestConnection connection = new Http2TestConnection(server)) {
-      CompletableFuture<Void> resumption = server.getReplica().pauseAnswers();
+      CompletableFuture<Void> resumption = server.getReplica().pauseResponses();
       connection.writeRequest(1, "/v1/plans", PLAN);
       connection.writeHeaders(3, createHeaders("HEAD", "/v1/health"), true);
       assertThat(connection.readEvent()).isEqualTo("3 200 end");
@@ -101,7 +101,7 @@ class Http2ProtocolTest {
   void answersRequestInProgressAfterResetOfStreamThatCrossedGoAway() throws Exception {
     try (TestServer server = TestServer.startInsecure();
         Http2TestConnection connection = new Http2TestConnection(server)) {
-      CompletableFuture<Void> resumption = server.getReplica().pauseAnswers();
+      CompletableFuture<Void> resumption = server.getReplica().pauseResponses();
       connection.writeRequest(1, "/v1/plans", PLAN);
       connection.writeHeaders(3, createHeaders("HEAD", "/v1/live"), true);
       assertThat(connection.readEvent()).isEqualTo("3 200 end");
@@ -121,7 +121,7 @@ class Http2ProtocolTest {
     TestServer server = TestServer.startInsecure();
     try (Http2TestConnection connection = new Http2TestConnection(server)) {
       try (server) {
-        CompletableFuture<Void> resumption = server.getReplica().pauseAnswers();
+        CompletableFuture<Void> resumption = server.getReplica().pauseResponses();
         connection.writeRequest(1, "/v1/plans", PLAN);
         connection.writeHeaders(3, createHeaders("HEAD", "/v1/live"), true);
         assertThat(connection.readEvent()).isEqualTo("3 200 end");
@@ -161,7 +161,7 @@ class Http2ProtocolTest {
   void resetsIdleStreamButNotOneThatWaitsForVerdict() throws Exception {
     try (TestServer server = TestServer.startInsecure(Duration.ofMillis(500));
         Http2TestConnection connection = new Http2TestConnection(server)) {
-      CompletableFuture<Void> resumption = server.getReplica().pauseAnswers();
+      CompletableFuture<Void> resumption = server.getReplica().pauseResponses();
       connection.writeRequest(1, "/v1/plans", PLAN);
       connection.writeRequest(3, "/v1/plans", PLAN);
       connection.writeReset(3);

@@ -3,10 +3,10 @@ package com.nightjar.skyway.server.http;
 import static com.nightjar.skyway.server.http.TestServer.createFlight;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.OccupancyAnswer;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.PlanWriter;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.model.OccupancyEntry;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -68,7 +68,7 @@ class HttpProtocolTest {
 
   @Test
   void closesConnectionWithTooManyPipelinedRequests() throws IOException {
-    CompletableFuture<Void> resumption = server.getReplica().pauseAnswers();
+    CompletableFuture<Void> resumption = server.getReplica().pauseResponses();
     String requests = formatSubmission("a", "") + "GET / HTTP/1.1\r\n\r\n".repeat(128);
 
     assertThat(exchangeText(requests)).isEmpty();
@@ -180,7 +180,7 @@ class HttpProtocolTest {
   void closesIdleConnectionButNotOneThatWaitsForVerdict() throws IOException {
     try (TestServer strictServer = TestServer.startInsecure(Duration.ofMillis(500));
         Socket waiting = openSocket(strictServer)) {
-      CompletableFuture<Void> resumption = strictServer.getReplica().pauseAnswers();
+      CompletableFuture<Void> resumption = strictServer.getReplica().pauseResponses();
       writeText(waiting, formatSubmission("a", ""));
       try (Socket stalled = openSocket(strictServer)) {
         writeText(stalled, "POST /v1/plans HTTP/1.1\r\nHost: x\r\nContent-Length: 10\r\n\r\n{");
@@ -213,7 +213,7 @@ class HttpProtocolTest {
     assertThat(client.submitPlan(createFlight("acme", "a", 1)).status())
         .isEqualTo(PlanStatus.ADMITTED);
     assertThat(
-            AnswerJson.MAPPER
+            ResponseJson.MAPPER
                 .readValue(responses.getFirst().body(), OccupancyAnswer.class)
                 .entries()
                 .size())

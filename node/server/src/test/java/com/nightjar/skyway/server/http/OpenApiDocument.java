@@ -9,7 +9,7 @@ import com.networknt.schema.InputFormat;
 import com.networknt.schema.SchemaLocation;
 import com.networknt.schema.SchemaRegistry;
 import com.networknt.schema.dialect.Dialects;
-import com.nightjar.skyway.api.AnswerJson;
+import com.nightjar.skyway.api.ResponseJson;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -61,7 +61,7 @@ final class OpenApiDocument {
   }
 
   private static JsonNode readDocument() {
-    try (InputStream input = AnswerJson.class.getResourceAsStream("/skyway-openapi.yaml")) {
+    try (InputStream input = ResponseJson.class.getResourceAsStream("/skyway-openapi.yaml")) {
       JsonNode root = new YAMLMapper().readTree(input);
       closeObjects(root);
       return root;

@@ -3,9 +3,9 @@ package com.nightjar.skyway.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.api.PlanStatus;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.ErrorCode;
@@ -108,7 +108,7 @@ final class ReplacementAccessTest {
             .sendGet("/v1/plans/" + privateId)
             .parseSuccess(PlanAnswer.class)
             .position();
-    JsonNode answer = AnswerJson.MAPPER.readTree(body);
+    JsonNode answer = ResponseJson.MAPPER.readTree(body);
     assertThat(body).contains(amendmentId.toString()).doesNotContain(privateId.toString());
     assertThat(answer.hasNonNull("current")).isFalse();
     assertThat(answer.at("/applied_set/through").asText()).isGreaterThanOrEqualTo(position);

@@ -3,11 +3,11 @@ package com.nightjar.skyway.server.http;
 import static com.nightjar.skyway.server.http.TestServer.createFlight;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.ListingAnswer;
 import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.api.PlanStatus;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.api.Review;
 import com.nightjar.skyway.api.ReviewAnswer;
 import com.nightjar.skyway.api.SubmitAnswer;
@@ -202,7 +202,7 @@ class ReviewFilingTest {
   private TestClient.Reply sendRevision(Plan revision) throws Exception {
     return client.sendPost(
         "/v1/plans/" + entryId + "/review",
-        AnswerJson.formatAnswer(Map.of("action", "revise", "plan", revision)));
+        ResponseJson.formatResponse(Map.of("action", "revise", "plan", revision)));
   }
 
   private static Plan createRevision(int noiseDb) {

@@ -196,7 +196,7 @@ public final class SerialReplica implements ReplicaService, AutoCloseable {
   }
 
   /** Delays every answer until the returned future is completed. */
-  public CompletableFuture<Void> pauseAnswers() {
+  public CompletableFuture<Void> pauseResponses() {
     CompletableFuture<Void> resumption = new CompletableFuture<>();
     thread.execute(resumption::join);
     return resumption;

@@ -2,11 +2,11 @@ package com.nightjar.skyway.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.ClearanceAnswer;
 import com.nightjar.skyway.api.ClearanceAnswer.Denial;
 import com.nightjar.skyway.api.ClosedArea;
 import com.nightjar.skyway.api.FlightAnswer;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Cells;
@@ -173,7 +173,7 @@ class TakeOffTest {
 
   private FlightAnswer submitFlight(Map<String, Object> request) throws Exception {
     return client
-        .sendPost("/v1/flights?max_delay_seconds=1800", AnswerJson.formatAnswer(request))
+        .sendPost("/v1/flights?max_delay_seconds=1800", ResponseJson.formatResponse(request))
         .parseSuccess(FlightAnswer.class);
   }
 

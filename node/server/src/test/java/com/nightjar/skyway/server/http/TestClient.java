@@ -2,11 +2,11 @@ package com.nightjar.skyway.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.AreaRequest;
 import com.nightjar.skyway.api.ErrorAnswer;
 import com.nightjar.skyway.api.FeedEvent;
 import com.nightjar.skyway.api.PlanWriter;
+import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Plan;
@@ -43,7 +43,7 @@ final class TestClient {
     }
 
     <T> T parseBody(Class<T> type) throws IOException {
-      return AnswerJson.MAPPER.readValue(response.body(), type);
+      return ResponseJson.MAPPER.readValue(response.body(), type);
     }
 
     <T> T parseSuccess(Class<T> type) throws IOException {
@@ -72,7 +72,7 @@ final class TestClient {
     FeedEvent readEvent() throws IOException {
       String data = readData();
       OpenApiDocument.assertMatchesSchema("/components/schemas/FeedEvent", data);
-      return AnswerJson.MAPPER.readValue(data, FeedEvent.class);
+      return ResponseJson.MAPPER.readValue(data, FeedEvent.class);
     }
 
     FeedEvent readPlanEvent() throws IOException {

@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** An answer that later plans can change comes from current state, or is 503. */
 @Timeout(120)
-final class CurrentAnswersTest {
+final class CurrentResponsesTest {
   private static final Plan FLIGHT = TestServer.createFlight("acme", "a", 1);
 
   private TestServer server;

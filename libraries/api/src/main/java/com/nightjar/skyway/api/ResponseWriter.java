@@ -9,10 +9,10 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Writes the two answers of the rush, byte for byte as {@link AnswerJson#formatAnswer} does, but
- * without reflection. See journal/http-api.md.
+ * Writes the two answers of the rush, byte for byte as {@link ResponseJson#formatResponse} does,
+ * but without reflection. See journal/http-api.md.
  */
-public final class AnswerWriter {
+public final class ResponseWriter {
   /** The sizes of usual answers. The buffer grows for others. */
   private static final int VERDICT_BYTES = 232;
 
@@ -51,17 +51,18 @@ public final class AnswerWriter {
   private byte[] bytes;
   private int length;
 
-  private AnswerWriter(int capacity) {
+  private ResponseWriter(int capacity) {
     bytes = new byte[capacity];
   }
 
   @SuppressWarnings("EnumOrdinal") // The table is built from the same enum.
   public static ByteBuffer formatSubmitAnswer(SubmitAnswer answer) {
     if (answer.closed() != null) {
-      return ByteBuffer.wrap(AnswerJson.formatAnswer(answer));
+      return ByteBuffer.wrap(ResponseJson.formatResponse(answer));
     }
     ConflictAnswer conflict = answer.conflict();
-    AnswerWriter writer = new AnswerWriter(VERDICT_BYTES + (conflict == null ? 0 : CONFLICT_BYTES));
+    ResponseWriter writer =
+        new ResponseWriter(VERDICT_BYTES + (conflict == null ? 0 : CONFLICT_BYTES));
     writer.writeRaw(ID).writeId(answer.id()).writeRaw(FIELD_BY_STATUS[answer.status().ordinal()]);
     if (answer.active() != null) {
       writer.writeRaw(answer.active() ? ACTIVE : INACTIVE);
@@ -87,7 +88,7 @@ public final class AnswerWriter {
 
   public static ByteBuffer formatOccupancyAnswer(OccupancyAnswer answer) {
     List<OccupancyAnswer.Entry> entries = answer.entries();
-    AnswerWriter writer = new AnswerWriter((entries.size() + 1) * ENTRY_BYTES);
+    ResponseWriter writer = new ResponseWriter((entries.size() + 1) * ENTRY_BYTES);
     writer.writeRaw(ENTRIES);
     for (int index = 0; index < entries.size(); index++) {
       OccupancyAnswer.Entry entry = entries.get(index);
@@ -100,7 +101,7 @@ public final class AnswerWriter {
     writer
         .writeRaw(CLOSED)
         .writeRaw(
-            answer.closed().isEmpty() ? EMPTY_ARRAY : AnswerJson.formatAnswer(answer.closed()));
+            answer.closed().isEmpty() ? EMPTY_ARRAY : ResponseJson.formatResponse(answer.closed()));
     writer.writeRaw(APPLIED_THROUGH).writeString(answer.appliedSet().through());
     return writer
         .writeRaw(PLUS)
@@ -129,7 +130,7 @@ public final class AnswerWriter {
     writeRaw(CORE).writeIds(conflict.core()).writeRaw('}');
   }
 
-  private AnswerWriter writeIds(List<PlanId> ids) {
+  private ResponseWriter writeIds(List<PlanId> ids) {
     writeRaw('[');
     for (int index = 0; index < ids.size(); index++) {
       writeSeparator(index).writeId(ids.get(index));
@@ -137,7 +138,7 @@ public final class AnswerWriter {
     return writeRaw(']');
   }
 
-  private AnswerWriter writeId(PlanId id) {
+  private ResponseWriter writeId(PlanId id) {
     if (id.equals(PlanId.REDACTED)) {
       return writeString(id.toString());
     }
@@ -156,13 +157,13 @@ public final class AnswerWriter {
   }
 
   /** Leaves any text that is not printable ASCII, or needs an escape, to Jackson. */
-  private AnswerWriter writeString(String text) {
+  private ResponseWriter writeString(String text) {
     reserveBytes(text.length() + 1);
     bytes[length] = '"';
     for (int index = 0; index < text.length(); index++) {
       char character = text.charAt(index);
       if (character < ' ' || character > '~' || character == '"' || character == '\\') {
-        return writeRaw(AnswerJson.formatAnswer(text));
+        return writeRaw(ResponseJson.formatResponse(text));
       }
       bytes[length + 1 + index] = (byte) character;
     }
@@ -170,29 +171,29 @@ public final class AnswerWriter {
     return writeRaw('"');
   }
 
-  private AnswerWriter writeTime(Instant time) {
+  private ResponseWriter writeTime(Instant time) {
     writeRaw('"').reserveBytes(Rfc3339.MAX_TEXT_LENGTH);
     length += Rfc3339.writeTime(time, bytes, length);
     return writeRaw('"');
   }
 
-  private AnswerWriter writeNumber(long value) {
+  private ResponseWriter writeNumber(long value) {
     reserveBytes("-9223372036854775808".length());
     length = NumberOutput.outputLong(value, bytes, length);
     return this;
   }
 
-  private AnswerWriter writeSeparator(int elementIndex) {
+  private ResponseWriter writeSeparator(int elementIndex) {
     return elementIndex == 0 ? this : writeRaw(',');
   }
 
-  private AnswerWriter writeRaw(char character) {
+  private ResponseWriter writeRaw(char character) {
     reserveBytes(1);
     bytes[length++] = (byte) character;
     return this;
   }
 
-  private AnswerWriter writeRaw(byte[] text) {
+  private ResponseWriter writeRaw(byte[] text) {
     reserveBytes(text.length);
     System.arraycopy(text, 0, bytes, length, text.length);
     length += text.length;

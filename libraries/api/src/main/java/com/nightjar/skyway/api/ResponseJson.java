@@ -32,7 +32,7 @@ import java.util.function.Function;
  * Converts answers, and any other records, to and from JSON: names in snake case, enums in lower
  * case, null components left out. Unknown fields are skipped, so that old clients read new servers.
  */
-public final class AnswerJson {
+public final class ResponseJson {
   public static final ObjectMapper MAPPER =
       JsonMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -56,10 +56,10 @@ public final class AnswerJson {
     T readValue(JsonParser parser, DeserializationContext context) throws IOException;
   }
 
-  private AnswerJson() {}
+  private ResponseJson() {}
 
   /** Returns {@code answer} as one line of UTF-8. */
-  public static byte[] formatAnswer(Object answer) {
+  public static byte[] formatResponse(Object answer) {
     try {
       return MAPPER.writeValueAsBytes(answer);
     } catch (JsonProcessingException exception) {
@@ -67,7 +67,7 @@ public final class AnswerJson {
     }
   }
 
-  public static <T> T parseAnswer(byte[] json, Class<T> type) throws IOException {
+  public static <T> T parseResponse(byte[] json, Class<T> type) throws IOException {
     JsonDocument document = JsonDocument.decodeBytes(json, json.length);
     try (JsonParser parser = MAPPER.createParser(document.bytes())) {
       return MAPPER.readerFor(type).withAttribute(parser, document).readValue(parser);
@@ -84,7 +84,7 @@ public final class AnswerJson {
         Plan.class,
         PlanWriter.DEFAULT::writePlan,
         new PlanReader(widestGrid, TimeFormat.RFC_3339)::readPlan);
-    addStringType(module, PlanId.class, PlanId::toString, PlanId::parseAnswerId);
+    addStringType(module, PlanId.class, PlanId::toString, PlanId::parseResponseId);
     addStringType(
         module,
         Instant.class,

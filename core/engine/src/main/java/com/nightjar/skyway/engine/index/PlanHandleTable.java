@@ -7,7 +7,7 @@ import org.agrona.collections.IntArrayList;
  * An open-addressing multimap from the hash of a plan id to handles. It is split into partitions
  * that grow separately, so that no insertion rehashes more than a small part of it.
  */
-final class IdTable {
+final class PlanHandleTable {
   private static final int PARTITION_BITS = 8;
   private static final int PARTITION_COUNT = 1 << PARTITION_BITS;
   private static final int MIN_PARTITION_SIZE = WordArena.SIZE_STEP;
@@ -19,7 +19,7 @@ final class IdTable {
 
   private final int[] entryCounts = new int[PARTITION_COUNT];
 
-  IdTable(WordArena arena) {
+  PlanHandleTable(WordArena arena) {
     this.arena = arena;
     Arrays.setAll(partitions, _ -> arena.allocateBlock(MIN_PARTITION_SIZE));
   }

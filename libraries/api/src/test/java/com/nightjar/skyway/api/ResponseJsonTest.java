@@ -22,15 +22,15 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class AnswerJsonTest {
+class ResponseJsonTest {
   private static final Airspace AIRSPACE = new Airspace(AirspaceConfig.DEFAULT);
   private static final PlanId ID = new PlanId(1, 2, 3);
 
   @Test
   void keepsApiNameOfInadmissiblePath() throws IOException {
-    byte[] json = AnswerJson.formatAnswer(Evidence.Path.INADMISSIBLE);
+    byte[] json = ResponseJson.formatResponse(Evidence.Path.INADMISSIBLE);
     assertThat(json).asString().isEqualTo("\"doomed\"");
-    assertThat(AnswerJson.parseAnswer(json, Evidence.Path.class))
+    assertThat(ResponseJson.parseResponse(json, Evidence.Path.class))
         .isEqualTo(Evidence.Path.INADMISSIBLE);
   }
 
@@ -42,7 +42,7 @@ class AnswerJsonTest {
     SubmitAnswer answer =
         new SubmitAnswer(ID, PlanStatus.EXCLUDED, "01", "02", ConflictAnswer.of(verdict, AIRSPACE));
 
-    assertThat(new String(AnswerJson.formatAnswer(answer), StandardCharsets.UTF_8))
+    assertThat(new String(ResponseJson.formatResponse(answer), StandardCharsets.UTF_8))
         .isEqualTo(
             """
             {"id":"%1$s","status":"excluded","position":"01","session":"02","conflict":\
@@ -72,7 +72,7 @@ class AnswerJsonTest {
             AppliedSet.of(80));
 
     ListingAnswer parsed =
-        AnswerJson.parseAnswer(AnswerJson.formatAnswer(listing), ListingAnswer.class);
+        ResponseJson.parseResponse(ResponseJson.formatResponse(listing), ListingAnswer.class);
 
     assertThat(parsed).isEqualTo(listing);
     assertThat(parsed.plans().getFirst().toDecidedPlan(AIRSPACE)).isEqualTo(decided);
@@ -97,8 +97,8 @@ class AnswerJsonTest {
             .formatted("\"future\": {\"cells\": [1]}, \"other\": 2, ")
             .getBytes(StandardCharsets.UTF_8);
 
-    assertThat(AnswerJson.parseAnswer(extended, Plan.class))
-        .isEqualTo(AnswerJson.parseAnswer(known, Plan.class));
+    assertThat(ResponseJson.parseResponse(extended, Plan.class))
+        .isEqualTo(ResponseJson.parseResponse(known, Plan.class));
     assertThatThrownBy(() -> new PlanReader(AirspaceConfig.DEFAULT).parsePlan(extended))
         .hasMessageContaining("future is an unknown field");
   }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * <p>If both sides connect at once, both connections stay open and both sides send on the one that
  * the lower node opened, so that acknowledgements share packets with data.
  */
-final class PeerLink {
+final class TransportLink {
   private final TrafficEndpoint endpoint;
   private final PeerConnector connector;
   private final boolean prefersOutbound;
@@ -26,7 +26,7 @@ final class PeerLink {
   private @Nullable PeerConnection preferred;
   private @Nullable PeerConnection alternative;
 
-  PeerLink(TrafficEndpoint endpoint, int peerNode) {
+  TransportLink(TrafficEndpoint endpoint, int peerNode) {
     TransportConfig config = endpoint.getContext().getConfig();
     this.endpoint = endpoint;
     this.connector = new PeerConnector(endpoint, peerNode, this::writeWaitingFrames);

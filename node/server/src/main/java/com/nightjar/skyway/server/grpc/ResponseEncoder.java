@@ -25,11 +25,11 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the services' answers to messages. */
-final class AnswerEncoder {
+final class ResponseEncoder {
   /** A page with the plans' content ends here. Its objects take several times as much memory. */
   private static final long MAX_PAGE_BYTES = 16 << 20;
 
-  private AnswerEncoder() {}
+  private ResponseEncoder() {}
 
   static SkywayProto.Verdict encodeSubmission(SubmitAnswer answer) {
     SkywayProto.Verdict.Builder builder =

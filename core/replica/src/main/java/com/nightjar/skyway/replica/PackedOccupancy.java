@@ -13,7 +13,7 @@ import org.agrona.collections.LongArrayList;
  * The entries of one occupancy answer, in arrays of words. A million objects would lengthen every
  * pause of the garbage collector while the client reads them.
  */
-public final class PackedEntries extends AbstractList<OccupancyEntry> {
+public final class PackedOccupancy extends AbstractList<OccupancyEntry> {
   private static final int WORD_COUNT = 4;
   private static final int CHUNK_ENTRY_COUNT = 4096;
 

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 /**
  * A component added to one of these records breaks the compilation here, until it is compared too.
  */
-class AnswerWriterTest {
+class ResponseWriterTest {
   private static final List<String> TEXTS =
       List.of(
           "8926cb91287ffff",
@@ -54,7 +54,7 @@ class AnswerWriterTest {
               chooseOptional(chooseElement(List.of(createId(), PlanId.REDACTED))),
               chooseOptional(createId()),
               chooseOptional(createId()));
-      assertEqualJson(AnswerWriter.formatSubmitAnswer(answer), answer);
+      assertEqualJson(ResponseWriter.formatSubmitAnswer(answer), answer);
     }
   }
 
@@ -71,13 +71,13 @@ class AnswerWriterTest {
                       createCount(),
                       createCount())),
               new AppliedSet(createPosition(), createList(this::createId)));
-      assertEqualJson(AnswerWriter.formatOccupancyAnswer(answer), answer);
+      assertEqualJson(ResponseWriter.formatOccupancyAnswer(answer), answer);
     }
   }
 
   private static void assertEqualJson(ByteBuffer actual, Object answer) {
     assertThat(StandardCharsets.UTF_8.decode(actual).toString())
-        .isEqualTo(new String(AnswerJson.formatAnswer(answer), StandardCharsets.UTF_8));
+        .isEqualTo(new String(ResponseJson.formatResponse(answer), StandardCharsets.UTF_8));
   }
 
   private PlanId createId() {

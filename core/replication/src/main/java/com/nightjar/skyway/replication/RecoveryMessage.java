@@ -48,7 +48,7 @@ final class RecoveryMessage {
     }
     if (!hasPromise && isSuccessor) {
       return "none of them has run in this layout: start the missing nodes, finish `skyway layout change`,"
-          + " or restore a backup if all disks are lost";
+          + " or stop all nodes and run `skyway salvage` if their disks are lost";
     }
     if (!hasPromise && quorum.getLostDataMask() == 0) {
       if (quorum.hasMajority() && quorum.hasFirstStartExpired()) {

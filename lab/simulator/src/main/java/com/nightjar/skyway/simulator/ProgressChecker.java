@@ -158,7 +158,7 @@ final class ProgressChecker {
             () -> listRepairedNodes().stream().allMatch(SimulatedNode::isVoting), timeoutMicros);
   }
 
-  /** Does what the README's known issues tell an operator to do, if one of them applies. */
+  /** Does what docs/known-issues.md tells an operator to do, if one of its issues applies. */
   private void resolveKnownIssues(List<SimulatedNode> group) {
     List<SimulatedNode> nodes = selectRepairedNodes(group);
     int faultLimit = (group.size() - 1) / 2;

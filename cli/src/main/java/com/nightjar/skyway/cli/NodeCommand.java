@@ -99,9 +99,6 @@ final class NodeCommand implements Callable<Integer> {
           "The most threads that decide plans, from 1 to 64. A partition uses only one. Default: $$SKYWAY_DECIDING_THREADS, or 4, but 1 on up to two processors.")
   private @Nullable Integer decidingThreadCount;
 
-  @Option(names = "--zone-policy", defaultValue = "${env:SKYWAY_ZONE_POLICY}", hidden = true)
-  private @Nullable String zonePolicy;
-
   @Option(
       names = "--warm-up-seconds",
       paramLabel = "N",
@@ -130,10 +127,6 @@ final class NodeCommand implements Callable<Integer> {
       WarmUp.startCipherWarmUp();
     }
     ExtractedLibraries.deleteH3Library();
-    if (zonePolicy != null) {
-      LoggerFactory.getLogger(NodeCommand.class)
-          .warn("--zone-policy and SKYWAY_ZONE_POLICY have no effect; remove them");
-    }
     if (flushIntervalMicros != null) {
       UsageException.requireRange("--flush-interval-us", flushIntervalMicros, 500, 20_000);
     }

@@ -66,7 +66,7 @@ final class InitCommandTest {
         new GeneratedWorkload(new WorkloadConfig(Profile.RUSH, 500, 2, 1)), directory);
     assertThat(runInit("--insecure", "--sample", directory.resolve("plans.jsonl")).errors())
         .isEmpty();
-    assertThat(ClusterDirectory.open(clusterDirectory).getShardMap().firstZones())
+    assertThat(ClusterDirectory.open(clusterDirectory).getShardMap().getFirstZones())
         .hasSizeGreaterThanOrEqualTo(2)
         .isSorted();
   }

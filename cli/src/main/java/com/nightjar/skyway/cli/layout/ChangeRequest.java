@@ -216,12 +216,13 @@ final class ChangeRequest {
   /** Returns {@code map} with a zone for each network that {@code airspace} adds. */
   private static ShardMap addNetworks(ShardMap map, Airspace airspace) {
     Stream<Integer> addedZones =
-        ShardMap.createHashed(1, airspace).networkZones().stream().skip(map.networkZones().size());
+        ShardMap.createHashed(1, airspace).getNetworkZones().stream()
+            .skip(map.getNetworkZones().size());
     return new ShardMap(
-        map.version(),
-        map.partitionShards(),
-        map.firstZones(),
-        map.rangePartitions(),
-        Stream.concat(map.networkZones().stream(), addedZones).toList());
+        map.getVersion(),
+        map.getPartitionShards(),
+        map.getFirstZones(),
+        map.getRangePartitions(),
+        Stream.concat(map.getNetworkZones().stream(), addedZones).toList());
   }
 }

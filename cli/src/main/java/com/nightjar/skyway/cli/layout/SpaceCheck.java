@@ -61,9 +61,9 @@ final class SpaceCheck {
     ShardMap oldMap = layouts.current().shardMap();
     ShardMap newMap = Objects.requireNonNull(layouts.successor()).shardMap();
     boolean isSameMap =
-        oldMap.firstZones().equals(newMap.firstZones())
-            && oldMap.rangePartitions().equals(newMap.rangePartitions())
-            && oldMap.partitionShards().equals(newMap.partitionShards());
+        oldMap.getFirstZones().equals(newMap.getFirstZones())
+            && oldMap.getRangePartitions().equals(newMap.getRangePartitions())
+            && oldMap.getPartitionShards().equals(newMap.getPartitionShards());
     double meanBytes =
         layouts.current().topology().nodes().stream()
             .filter(node -> !isSameMap || node.shard() == newShard)

@@ -8,7 +8,6 @@ import com.nightjar.skyway.model.AreaSelection;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.ErrorCode;
-import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.model.Permits;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanValidator;
@@ -55,9 +54,7 @@ final class AreaClosure {
             cells,
             Constraint.Freeze.ALL_LAYERS,
             permits);
-    Plan plan =
-        new Plan(
-            operator, reference, 1, Noise.UNSTATED, false, List.of(), List.of(freeze), List.of());
+    Plan plan = Plan.ofConstraints(operator, reference, List.of(freeze));
     PlanAnswer answer = submitFreeze(client, plan);
     if (!Boolean.TRUE.equals(answer.active())) {
       throw RequestException.createInvalid(

@@ -5,7 +5,6 @@ import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.cli.ConnectionOptions;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.Closures;
-import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanValidator;
@@ -74,7 +73,7 @@ public final class CancelCommand implements Callable<Integer> {
       throw RequestException.createInvalid(
           "plan %s is still pending; cancel it once it is decided", targets.getFirst().id());
     }
-    return createCancellation(
+    return Plan.ofCancellation(
         Objects.requireNonNullElse(connection.findTokenSubject(), first.operator()),
         References.appendSuffix(first.reference(), " (cancellation)"),
         targets.stream().map(PlanAnswer::id).toList());
@@ -121,9 +120,5 @@ public final class CancelCommand implements Callable<Integer> {
 
   private static long parsePosition(PlanAnswer decided) {
     return Positions.parsePosition("position", Objects.requireNonNull(decided.position()));
-  }
-
-  static Plan createCancellation(String operator, String reference, List<PlanId> targets) {
-    return new Plan(operator, reference, 1, Noise.UNSTATED, false, List.of(), List.of(), targets);
   }
 }

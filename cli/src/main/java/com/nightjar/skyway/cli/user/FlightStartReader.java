@@ -17,8 +17,8 @@ final class FlightStartReader {
   private FlightStartReader() {}
 
   /**
-   * Returns whether {@code unless_started} now spares the active plan {@code id}. Raises {@link
-   * ErrorCode#UNAVAILABLE} if no node can read one of its earlier versions.
+   * Returns whether {@code unless_started} now rejects replacing the active plan {@code id}. Raises
+   * {@link ErrorCode#UNAVAILABLE} if no node can read one of its earlier versions.
    */
   static boolean hasStarted(SkywayClient client, PlanId id, Plan plan, Instant filedAt) {
     FlightStarts starts = new FlightStarts(Instant.EPOCH.until(client.readServiceTime()).toNanos());

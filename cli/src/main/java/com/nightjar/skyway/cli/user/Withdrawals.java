@@ -169,7 +169,7 @@ final class Withdrawals {
     try {
       answer =
           client.submitPlan(
-              CancelCommand.createCancellation(
+              Plan.ofCancellation(
                       operator, References.appendSuffix(reference, " (withdrawal)"), targets)
                   .withOptions(UNLESS_STARTED));
     } catch (RequestException error) {

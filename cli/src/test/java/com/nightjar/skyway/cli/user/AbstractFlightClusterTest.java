@@ -58,7 +58,7 @@ abstract class AbstractFlightClusterTest {
   void assertWithdrawalRefused(PlanId id) {
     assertThatThrownBy(() ->
             clients.submitPlan(
-                CancelCommand.createCancellation("authority", "withdrawal", List.of(id))
+                Plan.ofCancellation("authority", "withdrawal", List.of(id))
                     .withOptions(new Plan.Options(RuleVersion.DEFAULT, null, null, true))))
         .hasMessageContaining("which started");
   }

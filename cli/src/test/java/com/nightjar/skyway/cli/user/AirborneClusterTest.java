@@ -272,7 +272,7 @@ class AirborneClusterTest {
         .hasMessageContaining("scope constraints");
 
     PlanId cancellation =
-        submitAdmitted(acme, CancelCommand.createCancellation("acme", "landed", List.of(flight)));
+        submitAdmitted(acme, Plan.ofCancellation("acme", "landed", List.of(flight)));
     assertThat(acme.submitPlan(declaration).id()).isEqualTo(id);
     assertThatThrownBy(() -> acme.submitPlan(declaration.withReference("again")))
         .hasMessageContaining("replaced by " + cancellation);
@@ -282,8 +282,7 @@ class AirborneClusterTest {
   void withdrawnFlightCanStillDeclareContingency() {
     SubmitAnswer flight = acme.submitPlan(createFlight("acme", "a", 32, -120, 100));
     submitAdmitted(authority, createFlight("authority", "session", 32, 900, 1000));
-    submitAdmitted(
-        authority, CancelCommand.createCancellation("authority", "w", List.of(flight.id())));
+    submitAdmitted(authority, Plan.ofCancellation("authority", "w", List.of(flight.id())));
     submitAdmitted(acme, createFlight("acme", "session", 32, 2000, 2100));
     assertThat(acme.readPlan(flight.id()).active()).isFalse();
 

@@ -92,9 +92,7 @@ class CertificateClusterTest {
     SubmitAnswer quarantined = authority.submitPlan(createClause("q", 1, "n3", "n4"));
     PlanId flight = authority.submitPlan(createFlight("authority", "a", 11, 4)).id();
     PlanId release =
-        authority
-            .submitPlan(CancelCommand.createCancellation("authority", "c", List.of(flight)))
-            .id();
+        authority.submitPlan(Plan.ofCancellation("authority", "c", List.of(flight))).id();
     PlanId reuse = authority.submitPlan(createFlight("authority", "b", 11, 4)).id();
 
     for (int nodeIndex = 0; nodeIndex < 6; nodeIndex++) {

@@ -116,7 +116,7 @@ class ClientFaultTest {
       PlanId id = client.submitPlan(flight).id();
       authority.readPlan(id);
       PEER_PROXIES.forEach(proxy -> proxy.setCut(true));
-      authority.submitPlan(CancelCommand.createCancellation("authority", "w", List.of(id)));
+      authority.submitPlan(Plan.ofCancellation("authority", "w", List.of(id)));
 
       CompletableFuture<PlanAnswer> read = client.callAsync(() -> client.readPlan(id));
       CompletableFuture<ClearanceAnswer> clearance =

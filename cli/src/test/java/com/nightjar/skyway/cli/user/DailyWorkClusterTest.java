@@ -345,8 +345,7 @@ class DailyWorkClusterTest {
     PlanId kept = submitPlan(flight).id();
     PlanId withdrawn = submitPlan(createFlight("withdrawn", "a", 23, 1, false)).id();
     PlanId withdrawal =
-        submitPlan(CancelCommand.createCancellation("authority", "inquiry", List.of(withdrawn)))
-            .id();
+        submitPlan(Plan.ofCancellation("authority", "inquiry", List.of(withdrawn))).id();
     AreaRequest area =
         new AreaRequest(
             PlanParts.listCells(flight),
@@ -478,7 +477,7 @@ class DailyWorkClusterTest {
   }
 
   private void cancelPlan(String operator, PlanId id) throws Exception {
-    submitPlan(CancelCommand.createCancellation(operator, "cancellation", List.of(id)));
+    submitPlan(Plan.ofCancellation(operator, "cancellation", List.of(id)));
   }
 
   private static Plan createConstraintPlan(String reference, Constraint constraint) {

@@ -50,9 +50,7 @@ final class OperatorClients implements AutoCloseable {
   }
 
   void cancelPlan(PlanId id) {
-    assertThat(
-            submitPlan(CancelCommand.createCancellation("authority", "cancellation", List.of(id)))
-                .active())
+    assertThat(submitPlan(Plan.ofCancellation("authority", "cancellation", List.of(id))).active())
         .isTrue();
   }
 

@@ -129,7 +129,7 @@ class ReviewClusterTest {
     PlanId unsavedId =
         authority.computePlanId(SecureCluster.createFlight("interrupted", "unsaved", 36, 1, false));
     clients.submitPlan(
-        CancelCommand.createCancellation("authority", "revised as " + unsavedId, List.of(entryId)));
+        Plan.ofCancellation("authority", "revised as " + unsavedId, List.of(entryId)));
 
     assertThat(authority.listQuarantineQueue()).extracting(ListedPlan::id).contains(entryId);
     assertThat(

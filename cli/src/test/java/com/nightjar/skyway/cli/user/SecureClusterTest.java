@@ -183,9 +183,8 @@ class SecureClusterTest {
           .singleElement()
           .matches(listed -> listed.id().equals(excluded.id()));
       assertThat(
-              catchThrowable(() ->
-                  rival.submitPlan(
-                      CancelCommand.createCancellation("rival", "c", List.of(secret.id())))))
+              catchThrowable(
+                  () -> rival.submitPlan(Plan.ofCancellation("rival", "c", List.of(secret.id())))))
           .hasMessageContaining("another operator");
       for (String command :
           List.of(
@@ -235,7 +234,7 @@ class SecureClusterTest {
       assertThat(
               authority
                   .submitPlan(
-                      CancelCommand.createCancellation(
+                      Plan.ofCancellation(
                           "authority", "withdrawal", List.of(PlanId.parseId(withdrawnId))))
                   .status())
           .isEqualTo(PlanStatus.ADMITTED);

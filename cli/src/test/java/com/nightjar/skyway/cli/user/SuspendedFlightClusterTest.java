@@ -86,7 +86,7 @@ class SuspendedFlightClusterTest extends AbstractFlightClusterTest {
                 amendments.shiftFlight("delay", Duration.ofMinutes(5)),
                 amendments.replaceReservations("diversion", shortRoute),
                 amendments.leaveFreeze("long exit", exit, longRoute),
-                CancelCommand.createCancellation(flight.operator(), "unstarted", List.of(laterId))))
+                Plan.ofCancellation(flight.operator(), "unstarted", List.of(laterId))))
         .allSatisfy(plan ->
             assertThatThrownBy(() -> client.submitPlan(plan)).hasMessageContaining("is suspended"));
     assertThatThrownBy(() -> client.confirmClearance(id)).hasMessageContaining("is suspended");

@@ -349,10 +349,7 @@ class UserCommandsTest {
       List<ListedPlan> listed =
           closure.listActivePlans().stream().filter(closure::reservesAreaWithoutPermit).toList();
       List<PlanId> cancelled = Stream.of(3, 200, 299).map(index -> listed.get(index).id()).toList();
-      assertThat(
-              operator
-                  .submitPlan(CancelCommand.createCancellation("acme", "race", cancelled))
-                  .status())
+      assertThat(operator.submitPlan(Plan.ofCancellation("acme", "race", cancelled)).status())
           .isEqualTo(PlanStatus.ADMITTED);
 
       assertThat(closure.createWithdrawals().withdrawFlights(listed))
@@ -364,7 +361,7 @@ class UserCommandsTest {
                           ? Withdrawals.FlightState.REPLACED
                           : Withdrawals.FlightState.WITHDRAWN));
       assertThat(closure.listActivePlans()).noneMatch(closure::reservesAreaWithoutPermit);
-      authority.submitPlan(CancelCommand.createCancellation("authority", "reopen", freezes));
+      authority.submitPlan(Plan.ofCancellation("authority", "reopen", freezes));
       assertThat(closure.freezeArea("").id()).isNotIn(freezes);
     }
   }

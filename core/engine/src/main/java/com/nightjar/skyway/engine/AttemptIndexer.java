@@ -3,7 +3,6 @@ package com.nightjar.skyway.engine;
 import com.nightjar.skyway.engine.TrackedAttempt.Phase;
 import com.nightjar.skyway.engine.index.Area;
 import com.nightjar.skyway.engine.index.FootprintBuilder;
-import com.nightjar.skyway.engine.index.PlanTable;
 import com.nightjar.skyway.engine.index.TileConstraint;
 import com.nightjar.skyway.engine.index.TileFootprint;
 import com.nightjar.skyway.model.Positions;
@@ -33,7 +32,6 @@ final class AttemptIndexer {
 
   private final EngineConfig config;
   private final ResourceIndex resources;
-  private final PlanTable plans;
   private final OperatorQuotas quotas;
   private final AttemptQueues queues;
   private final LoadGuard guard;
@@ -52,7 +50,6 @@ final class AttemptIndexer {
   AttemptIndexer(
       EngineConfig config,
       ResourceIndex resources,
-      PlanTable plans,
       OperatorQuotas quotas,
       FootprintBuilder footprints,
       AttemptQueues queues,
@@ -62,7 +59,6 @@ final class AttemptIndexer {
     maxGuardCost = GUARD_SLICE_COUNT * sliceCost;
     this.config = config;
     this.resources = resources;
-    this.plans = plans;
     this.quotas = quotas;
     this.footprints = footprints;
     this.queues = queues;

@@ -34,7 +34,6 @@ final class ChangeCheck {
           .thenComparingInt(Overload::band);
 
   private final ResourceIndex resources;
-  private final ChangeLog changes;
   private final Evaluation evaluation;
   private final RuleChange change;
   private final OverloadFinder finder;
@@ -51,7 +50,6 @@ final class ChangeCheck {
       Evaluation evaluation,
       RuleChange change) {
     this.resources = resources;
-    this.changes = changes;
     this.evaluation = evaluation;
     this.change = change;
     finder = new OverloadFinder(resources, changes, change);

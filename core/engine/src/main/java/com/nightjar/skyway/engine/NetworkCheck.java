@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks, plan by plan, the slots of one block and network that the guard does not pass. */
 final class NetworkCheck {
-  private final Airspace airspace;
   private final FormulaBuilder builder;
   private final RuleCertificates certificates;
   private final Evaluation evaluation;
@@ -33,7 +32,6 @@ final class NetworkCheck {
       int networkIndex,
       SlotBlock block,
       List<CorridorTerm> terms) {
-    this.airspace = airspace;
     this.builder = builder;
     this.certificates = certificates;
     this.evaluation = evaluation;

@@ -97,7 +97,6 @@ final class ShardEngine implements Engine {
         new AttemptIndexer(
             config,
             resources,
-            directory.plans,
             quotas,
             footprints.copyBuilder(),
             queues,

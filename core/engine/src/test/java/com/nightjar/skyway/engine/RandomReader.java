@@ -187,7 +187,8 @@ final class RandomReader {
             history.airspace.getStartSlot(window), history.airspace.getEndSlot(window), cells);
     return new Footprint(plan, history.airspace)
         .getClauses().stream()
-            .filter(slots::overlapsInterval)
+            .filter(
+                other -> slots.startSlot() < other.endSlot() && other.startSlot() < slots.endSlot())
             .map(Footprint.Interval::value)
             .filter(clause ->
                 region.shardMap.getShard(Zones.getNetworkZone(clause.networkIndex()))

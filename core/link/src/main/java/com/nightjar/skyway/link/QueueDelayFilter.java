@@ -36,10 +36,6 @@ final class QueueDelayFilter {
     }
   }
 
-  long getBaseMicros() {
-    return baseMicros;
-  }
-
   /**
    * Returns the queueing delay of the samples since the previous call, of which there must be one.
    * A delay above {@code maxSteadyMicros} that stays constant becomes the base.

@@ -112,11 +112,11 @@ public record Layout(
     Airspace newAirspace = CorridorAdditions.addCorridors(airspace, change.addedCorridors());
     int networkCount = newAirspace.getConfig().corridorNetworks().size();
     if (change.shardMap().shardCount() != newTopology.getShardCount()
-        || change.shardMap().networkZones().size() != networkCount) {
+        || change.shardMap().getNetworkZones().size() != networkCount) {
       throw RequestException.createInvalid(
           "the shard map has %d shards and %d networks, expected %d and %d",
           change.shardMap().shardCount(),
-          change.shardMap().networkZones().size(),
+          change.shardMap().getNetworkZones().size(),
           newTopology.getShardCount(),
           networkCount);
     }

@@ -76,7 +76,8 @@ public final class Amendments {
                     airspace.alignWindow(Window.createOpenEnded(amendment.asOfNanos()))))) {
       return new Route(Amendment.listRoute(flight), amendment.startsInAir());
     }
-    boolean isAmendment = !flight.replaces().stream().allMatch(flight.options()::sparesTarget);
+    boolean isAmendment =
+        !flight.replaces().stream().allMatch(flight.options()::requiresUnstartedTarget);
     long startSlot = airspace.getStartSlot(Objects.requireNonNull(flight.findFlightWindow()));
     return new Route(
         flight.reservations(),

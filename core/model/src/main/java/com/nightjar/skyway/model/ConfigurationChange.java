@@ -19,15 +19,7 @@ public record ConfigurationChange(long baseVersion, ConfigurationEdit edit) {
 
   /** Returns the plan with which {@code operator} files the change. */
   public Plan toPlan(String operator, String reference) {
-    return new Plan(
-        operator,
-        reference,
-        1,
-        Noise.UNSTATED,
-        false,
-        List.of(),
-        List.of(),
-        List.of(),
-        new Plan.Options(RuleVersion.DEFAULT, null, null, false, this));
+    return Plan.ofConstraints(operator, reference, List.of())
+        .withOptions(new Plan.Options(RuleVersion.DEFAULT, null, null, false, this));
   }
 }

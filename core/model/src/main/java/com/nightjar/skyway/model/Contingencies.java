@@ -26,16 +26,8 @@ public final class Contingencies {
   /** Returns the plan with which {@code operator} declares {@code freeze} for its flight. */
   public static Plan createDeclaration(
       String operator, String reference, PlanId flightId, Constraint.Freeze freeze) {
-    return new Plan(
-        operator,
-        reference,
-        1,
-        Noise.UNSTATED,
-        false,
-        List.of(),
-        List.of(freeze),
-        List.of(),
-        new Plan.Options(RuleVersion.DEFAULT, null, flightId, false));
+    return Plan.ofConstraints(operator, reference, List.of(freeze))
+        .withOptions(new Plan.Options(RuleVersion.DEFAULT, null, flightId, false));
   }
 
   /** Checks the bounds that do not depend on the flight. */

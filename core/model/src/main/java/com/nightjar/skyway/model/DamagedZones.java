@@ -43,11 +43,11 @@ public record DamagedZones(
     }
 
     private void writeTo(BinaryWriter writer) {
-      writer.writeVarint(shardMap.version());
-      writeIntegers(shardMap.partitionShards(), writer);
-      writeIntegers(shardMap.firstZones(), writer);
-      writeIntegers(shardMap.rangePartitions(), writer);
-      writeIntegers(shardMap.networkZones(), writer);
+      writer.writeVarint(shardMap.getVersion());
+      writeIntegers(shardMap.getPartitionShards(), writer);
+      writeIntegers(shardMap.getFirstZones(), writer);
+      writeIntegers(shardMap.getRangePartitions(), writer);
+      writeIntegers(shardMap.getNetworkZones(), writer);
       writeIntegers(partitions, writer);
     }
   }
@@ -94,7 +94,7 @@ public record DamagedZones(
     zones.forEach(zone -> PlanValidator.requireRange("an element of zones", zone, 0, Zones.ALL));
     for (PartitionSet set : partitionSets) {
       PlanValidator.requireRange(
-          "shard_map.version", set.shardMap().version(), 0, Integer.MAX_VALUE);
+          "shard_map.version", set.shardMap().getVersion(), 0, Integer.MAX_VALUE);
     }
   }
 

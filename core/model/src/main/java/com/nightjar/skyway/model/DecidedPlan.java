@@ -1,5 +1,7 @@
 package com.nightjar.skyway.model;
 
+import java.util.List;
+
 /** A saved plan with its final position and verdict. */
 public record DecidedPlan(EncodedPlan plan, long position, Verdict verdict, Evidence evidence) {
   /**
@@ -46,6 +48,13 @@ public record DecidedPlan(EncodedPlan plan, long position, Verdict verdict, Evid
 
   public PlanId getId() {
     return plan.id();
+  }
+
+  /** Returns the plan's targets if it is admitted, and otherwise none. */
+  public List<PlanId> listReplacedIds() {
+    return verdict.status() == Status.ADMITTED
+        ? PlanCodec.decodePreamble(plan.content()).replaces()
+        : List.of();
   }
 
   /** Returns whether the plan created a version of the {@link Configuration}. */

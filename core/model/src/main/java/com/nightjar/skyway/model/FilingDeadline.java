@@ -46,7 +46,7 @@ public record FilingDeadline(long unixMicros, Supplier<String> reason) {
   /**
    * Returns the deadline of a plan that may replace {@code target} only before it can be cleared.
    */
-  public FilingDeadline spareStartedFlight(EncodedPlan target, long startNanos) {
+  public FilingDeadline limitToFlightStart(EncodedPlan target, long startNanos) {
     return selectEarlier(
         FlightStarts.getClearanceNanos(startNanos) / NANOS_PER_MICRO,
         () -> {

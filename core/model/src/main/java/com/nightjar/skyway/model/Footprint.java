@@ -29,10 +29,6 @@ public final class Footprint {
     public boolean containsSlot(long slot) {
       return startSlot <= slot && slot < endSlot;
     }
-
-    public boolean overlapsInterval(Interval<?> other) {
-      return startSlot < other.endSlot && other.startSlot < endSlot;
-    }
   }
 
   private final Plan plan;

@@ -145,8 +145,10 @@ public record Plan(
           aircraft);
     }
 
-    /** Returns the options of a plan that spares every started target but {@code exceptions}. */
-    public Options spareStartedTargets(List<PlanId> exceptions) {
+    /**
+     * Returns options that refuse the plan once a target outside {@code exceptions} has started.
+     */
+    public Options rejectStartedTargets(List<PlanId> exceptions) {
       return new Options(
           ruleVersion,
           exit,
@@ -167,7 +169,7 @@ public record Plan(
     }
 
     /** Returns whether the plan is refused once the flight {@code target} has started. */
-    public boolean sparesTarget(PlanId target) {
+    public boolean requiresUnstartedTarget(PlanId target) {
       return rejectsStartedTargets && !exemptTargets.contains(target);
     }
   }
@@ -192,6 +194,18 @@ public record Plan(
         constraints,
         replaces,
         Options.DEFAULT);
+  }
+
+  /** Creates a plan that only adds {@code constraints}. */
+  public static Plan ofConstraints(
+      String operator, String reference, List<Constraint> constraints) {
+    return new Plan(
+        operator, reference, 1, Noise.UNSTATED, false, List.of(), constraints, List.of());
+  }
+
+  /** Creates a plan that only replaces {@code targets}. */
+  public static Plan ofCancellation(String operator, String reference, List<PlanId> targets) {
+    return new Plan(operator, reference, 1, Noise.UNSTATED, false, List.of(), List.of(), targets);
   }
 
   public Plan withReference(String newReference) {

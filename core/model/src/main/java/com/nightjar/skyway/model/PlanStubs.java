@@ -43,7 +43,7 @@ public final class PlanStubs {
             plan.constraints().isEmpty() ? List.of() : List.of(PLACEHOLDER_CONSTRAINT),
             isFlight ? List.of() : List.of(PlanId.REDACTED),
             (plan.isEmergency() && options.rejectsStartedTargets()
-                    ? stubOptions.spareStartedTargets(options.exemptTargets())
+                    ? stubOptions.rejectStartedTargets(options.exemptTargets())
                     : stubOptions)
                 .withAnnotations(
                     options.annotations().retryShiftSeconds() instanceof Long shiftSeconds

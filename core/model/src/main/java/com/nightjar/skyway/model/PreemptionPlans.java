@@ -22,7 +22,7 @@ public final class PreemptionPlans {
         .withOptions(
             targets.isEmpty() || options.rejectsStartedTargets()
                 ? options
-                : options.spareStartedTargets(emergency.replaces()));
+                : options.rejectStartedTargets(emergency.replaces()));
   }
 
   /**
@@ -34,7 +34,7 @@ public final class PreemptionPlans {
     PlanCodec.Header header = PlanCodec.decodeHeader(target.content());
     return !replacement.operator().equals(header.operator())
         || (replacement.isEmergency()
-            && replacement.options().sparesTarget(target.id())
+            && replacement.options().requiresUnstartedTarget(target.id())
             && !replacement.reference().equals(header.reference())
             && !target.decodePlan().isEmergency());
   }

@@ -110,28 +110,28 @@ public final class ShardMap {
         IntStream.range(0, getPartitionCount())
             .mapToObj(partition -> partition / partitionsPerShard)
             .toList(),
-        firstZones(),
-        rangePartitions(),
-        networkZones());
+        getFirstZones(),
+        getRangePartitions(),
+        getNetworkZones());
   }
 
-  public int version() {
+  public int getVersion() {
     return version;
   }
 
-  public List<Integer> partitionShards() {
+  public List<Integer> getPartitionShards() {
     return convertToList(partitionShards);
   }
 
-  public List<Integer> firstZones() {
+  public List<Integer> getFirstZones() {
     return convertToList(firstZones);
   }
 
-  public List<Integer> rangePartitions() {
+  public List<Integer> getRangePartitions() {
     return convertToList(rangePartitions);
   }
 
-  public List<Integer> networkZones() {
+  public List<Integer> getNetworkZones() {
     return convertToList(networkZones);
   }
 
@@ -224,7 +224,8 @@ public final class ShardMap {
   }
 
   private List<Object> listFields() {
-    return List.of(version, partitionShards(), firstZones(), rangePartitions(), networkZones());
+    return List.of(
+        version, getPartitionShards(), getFirstZones(), getRangePartitions(), getNetworkZones());
   }
 
   /** Returns the number of first zones at or below {@code zone}. */

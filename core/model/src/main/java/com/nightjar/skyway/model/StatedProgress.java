@@ -56,7 +56,7 @@ public final class StatedProgress {
     }
     return targets.stream()
         .filter(target -> PlanCodec.hasReservations(target.plan().content()))
-        .filter(target -> !plan.options().sparesTarget(target.getId()))
+        .filter(target -> !plan.options().requiresUnstartedTarget(target.getId()))
         .map(target -> new StatedProgress(plan, amendment, target, airspace).computeDeadline())
         .max(Comparator.comparingLong(FilingDeadline::unixMicros))
         .orElse(FilingDeadline.NONE);

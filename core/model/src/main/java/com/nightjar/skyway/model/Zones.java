@@ -18,9 +18,6 @@ public final class Zones {
   /** The finest resolution of a zone: about 36 square kilometres. */
   private static final int ZONE_RESOLUTION = 6;
 
-  /** The resolution of a coarse zone: about 12,000 square kilometres. */
-  public static final int COARSE_RESOLUTION = 3;
-
   /** A zone is at least this many resolutions above its cells, unless it is a base cell. */
   private static final int MIN_ZONE_DEPTH = 3;
 
@@ -62,11 +59,6 @@ public final class Zones {
 
   public static int getNetworkIndex(int networkZone) {
     return networkZone & ~NETWORK_FLAG;
-  }
-
-  /** Returns the coarse zone around {@code zone}. A network's zone is its own coarse zone. */
-  public static int getCoarseZone(int zone) {
-    return getAncestorZone(zone, COARSE_RESOLUTION);
   }
 
   /**

@@ -51,9 +51,9 @@ class AirborneFlightTest {
     EncodedPlan target = PlanCodec.encodePlan(FLIGHT, AIRSPACE);
     assertThat(
             FilingDeadline.NONE
-                .spareStartedFlight(target, getNanos(9))
-                .spareStartedFlight(target, getNanos(5))
-                .spareStartedFlight(target, getNanos(7))
+                .limitToFlightStart(target, getNanos(9))
+                .limitToFlightStart(target, getNanos(5))
+                .limitToFlightStart(target, getNanos(7))
                 .unixMicros())
         .isEqualTo(getNanos(5) / 1000 - 30_000_000);
   }

@@ -31,7 +31,8 @@ class ZonesTest {
       int otherZone = Zones.getCellZone(other);
       assertThat(Integer.compare(zone, otherZone))
           .isEqualTo(compareAncestors(cell, other, zoneResolution));
-      assertThat(Integer.compare(Zones.getCoarseZone(zone), Zones.getCoarseZone(otherZone)))
+      assertThat(
+              Integer.compare(Zones.getAncestorZone(zone, 3), Zones.getAncestorZone(otherZone, 3)))
           .isEqualTo(compareAncestors(cell, other, Math.min(3, zoneResolution)));
     }
   }

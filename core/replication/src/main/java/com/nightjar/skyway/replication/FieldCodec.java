@@ -17,7 +17,9 @@ final class FieldCodec {
     this.memberCount = memberCount;
   }
 
-  /** Returns a buffer with the content of {@code buffer} and room for {@code byteCount} more. */
+  /**
+   * Returns a buffer with the content of {@code buffer} and capacity for {@code byteCount} more.
+   */
   static ByteBuffer ensureRemaining(ByteBuffer buffer, int byteCount) {
     if (buffer.remaining() >= byteCount) {
       return buffer;

@@ -123,7 +123,7 @@ final class MetroPartitioner {
         Collections.nCopies(partitionCount, 0),
         List.copyOf(firstZones),
         List.copyOf(rangePartitions),
-        ShardMap.createHashed(1, airspace).networkZones());
+        ShardMap.createHashed(1, airspace).getNetworkZones());
   }
 
   private void findMetros(List<Topology.Region> regions, Map<Integer, Double> weightByZone) {

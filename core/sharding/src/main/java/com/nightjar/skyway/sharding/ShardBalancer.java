@@ -186,7 +186,7 @@ public final class ShardBalancer {
     double periodPlanCount =
         plans.stream().mapToDouble(sampled -> sampled.plan().planCount()).sum() / periodCount;
     List<String> regionNames = topology.regions().stream().map(Topology.Region::name).toList();
-    List<Integer> networkZones = ShardMap.createHashed(1, airspace).networkZones();
+    List<Integer> networkZones = ShardMap.createHashed(1, airspace).getNetworkZones();
     Map<Integer, Integer> regionByZone = new HashMap<>();
     Map<PlanClass, Double> planRateByClass = new LinkedHashMap<>();
     double earlierPlanCount = 0;

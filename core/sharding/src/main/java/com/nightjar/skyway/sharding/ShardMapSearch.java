@@ -139,7 +139,7 @@ final class ShardMapSearch {
   private ShardMap createShardMap() {
     List<Integer> firstZones = new ArrayList<>();
     List<Integer> rangeShards = new ArrayList<>();
-    List<Integer> networkZones = new ArrayList<>(hashedMap.networkZones());
+    List<Integer> networkZones = new ArrayList<>(hashedMap.getNetworkZones());
     shardByZone.forEach((zone, shard) -> {
       if (Zones.isNetworkZone(zone)) {
         networkZones.set(Zones.getNetworkIndex(zone), zone);
@@ -156,7 +156,7 @@ final class ShardMapSearch {
     }
     return new ShardMap(
         ShardMap.FIRST_VERSION,
-        hashedMap.partitionShards(),
+        hashedMap.getPartitionShards(),
         List.copyOf(firstZones),
         List.copyOf(rangeShards),
         List.copyOf(networkZones));

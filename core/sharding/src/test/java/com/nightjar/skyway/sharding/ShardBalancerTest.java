@@ -95,7 +95,7 @@ class ShardBalancerTest {
     }
     assertThat(partitions).containsExactly(0, 0, 0, 1, 1, 1, 2, 2, 2, 3, 3, 3);
     assertThat(map.shardCount()).isOne();
-    assertThat(map.firstZones()).hasSizeLessThan(1_000);
+    assertThat(map.getFirstZones()).hasSizeLessThan(1_000);
   }
 
   @Test
@@ -187,7 +187,7 @@ class ShardBalancerTest {
         new ShardMap(
             4,
             List.of(getZone(1), getZone(2), getZone(3)),
-            ShardMap.createHashed(1, AIRSPACE).networkZones());
+            ShardMap.createHashed(1, AIRSPACE).getNetworkZones());
     List<SampledPlan> plans =
         IntStream.range(0, 4)
             .mapToObj(index -> new SampledPlan(0, List.of(getZone(index)), 60 * 2_000))
@@ -244,7 +244,7 @@ class ShardBalancerTest {
     Calibration calibration = Calibration.createUniform(topology);
     cells.forEach(cell -> addPlans(900, cell));
     ShardMap unevenMap =
-        new ShardMap(2, List.of(getZone(0)), ShardMap.createHashed(1, AIRSPACE).networkZones());
+        new ShardMap(2, List.of(getZone(0)), ShardMap.createHashed(1, AIRSPACE).getNetworkZones());
 
     assertThat(balancer.estimateRebalanceGain(topology, unevenMap, calibration))
         .isBetween(0.35, 0.41);

@@ -140,7 +140,8 @@ final class SerialCellRules {
   }
 
   /**
-   * Returns, for the capacity and the noise rule, the first limited location with the least room.
+   * Returns, for the capacity and the noise rule, the first limited location with the least
+   * headroom.
    */
   List<GuardMeasurement> listTightestFigures(
       Footprint footprint, Predicate<AdmittedPlan> isCounted) {
@@ -157,7 +158,7 @@ final class SerialCellRules {
             figureByRule.merge(
                 location.rule(),
                 new GuardMeasurement(location, total.load(), limit),
-                BinaryOperator.minBy(GuardMeasurement.ROOM_ORDER));
+                BinaryOperator.minBy(GuardMeasurement.HEADROOM_ORDER));
           }
         });
     return List.copyOf(figureByRule.values());

@@ -145,15 +145,11 @@ public final class SerialRule {
   }
 
   /**
-   * Returns where {@code plan} has the least room, under the assumption of {@link #checkPlan(Plan,
-   * long)}.
+   * Returns where {@code plan} has the least headroom, under the assumption of {@link
+   * #checkPlan(Plan, long)}.
    */
   public List<GuardMeasurement> listTightestFigures(Plan plan, long frontier) {
     return cellRules.listTightestFigures(createFootprint(plan), selectPlans(plan, frontier));
-  }
-
-  public Airspace getAirspace() {
-    return airspace;
   }
 
   /** Returns the active plans that would break the rules of {@code edit} at {@code position}. */

@@ -1,12 +1,10 @@
 package com.nightjar.skyway.storage;
 
 import com.nightjar.skyway.model.DecidedPlan;
-import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Replacement;
 import com.nightjar.skyway.model.StateSummary;
-import com.nightjar.skyway.model.Status;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,16 +50,10 @@ final class LatePlans {
     summaryByInterval = new ConcurrentSkipListMap<>(storedSummaries);
   }
 
-  static List<PlanId> listReplacedIds(DecidedPlan plan) {
-    return plan.verdict().status() == Status.ADMITTED
-        ? PlanCodec.decodePreamble(plan.plan().content()).replaces()
-        : List.of();
-  }
-
   void addPlan(DecidedPlan plan) {
     recentPlans.put(plan.position(), plan);
     recentPlansById.put(plan.getId(), plan);
-    for (PlanId target : listReplacedIds(plan)) {
+    for (PlanId target : plan.listReplacedIds()) {
       recentReplacements.put(target, Replacement.of(plan));
     }
     addToSummaries(plan, summaryByInterval);
@@ -83,7 +75,7 @@ final class LatePlans {
     for (DecidedPlan plan : plans) {
       recentPlans.remove(plan.position());
       recentPlansById.remove(plan.getId());
-      listReplacedIds(plan).forEach(recentReplacements::remove);
+      plan.listReplacedIds().forEach(recentReplacements::remove);
     }
   }
 
@@ -161,7 +153,7 @@ final class LatePlans {
 
   private StateSummary computeSummary(DecidedPlan plan) {
     return isHomePlan.test(plan.getId())
-        ? StateSummary.EMPTY.addPlan(plan, listReplacedIds(plan))
+        ? StateSummary.EMPTY.addPlan(plan, plan.listReplacedIds())
         : StateSummary.EMPTY;
   }
 }

@@ -30,12 +30,12 @@ public record NodeIdentity(UUID clusterId, String nodeName, int shard, ShardMap 
   String formatShardMap() {
     BinaryWriter writer = new BinaryWriter(256);
     if (!shardMap.hasDefaultPartitions()) {
-      writer.writeList(shardMap.partitionShards(), (owner, output) -> output.writeVarint(owner));
-      writer.writeList(shardMap.rangePartitions(), (owner, output) -> output.writeVarint(owner));
+      writer.writeList(shardMap.getPartitionShards(), (owner, output) -> output.writeVarint(owner));
+      writer.writeList(shardMap.getRangePartitions(), (owner, output) -> output.writeVarint(owner));
     }
     if (shardMap.getPartitionCount() > 1) {
-      writer.writeList(shardMap.firstZones(), (zone, output) -> output.writeVarint(zone));
-      writer.writeList(shardMap.networkZones(), (zone, output) -> output.writeVarint(zone));
+      writer.writeList(shardMap.getFirstZones(), (zone, output) -> output.writeVarint(zone));
+      writer.writeList(shardMap.getNetworkZones(), (zone, output) -> output.writeVarint(zone));
     }
 
     return String.format(

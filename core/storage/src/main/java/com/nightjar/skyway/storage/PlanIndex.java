@@ -488,7 +488,7 @@ final class PlanIndex implements AutoCloseable {
         };
     batch.getReplacements().visitReplacements(addReplacement);
     for (DecidedPlan plan : latePlans) {
-      for (PlanId target : LatePlans.listReplacedIds(plan)) {
+      for (PlanId target : plan.listReplacedIds()) {
         addReplacement.visitReplacement(target, NO_POSITION, Replacement.of(plan));
       }
     }

@@ -19,14 +19,6 @@ public final class PromiseViolation extends RuntimeException {
     }
   }
 
-  /** Returns a violation of the same kind whose message starts with {@code hint}. */
-  PromiseViolation addHint(String hint) {
-    PromiseViolation violation =
-        new PromiseViolation(kind, "%s: %s", hint, String.valueOf(getMessage()));
-    violation.setStackTrace(getStackTrace());
-    return violation;
-  }
-
   public Violation getKind() {
     return kind;
   }

@@ -82,7 +82,7 @@ final class SmallAirspace {
       shardWeight += entry.getValue();
       remainingZoneCount--;
     }
-    return new ShardMap(shardCount, List.copyOf(firstZones), hashedMap.networkZones());
+    return new ShardMap(shardCount, List.copyOf(firstZones), hashedMap.getNetworkZones());
   }
 
   Airspace getAirspace() {

@@ -97,10 +97,10 @@ final class ValidationChecker {
             .toList();
     FilingDeadline deadline = FilingDeadline.of(plan, targets, airspace);
     for (PlanId id : plan.replaces()) {
-      if (plan.options().sparesTarget(id)
+      if (plan.options().requiresUnstartedTarget(id)
           && planById.get(id) instanceof DecidedPlan flight
           && findStartNanos(flight) instanceof Long startNanos) {
-        deadline = deadline.spareStartedFlight(flight.plan(), startNanos);
+        deadline = deadline.limitToFlightStart(flight.plan(), startNanos);
       }
     }
     return deadline.unixMicros();

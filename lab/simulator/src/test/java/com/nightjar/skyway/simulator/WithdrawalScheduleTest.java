@@ -100,7 +100,7 @@ final class WithdrawalScheduleTest {
     Plan withdrawal =
         script
             .createPlan(1, List.of(), targets)
-            .withOptions(Plan.Options.DEFAULT.spareStartedTargets(List.of()));
+            .withOptions(Plan.Options.DEFAULT.rejectStartedTargets(List.of()));
     SplittableRandom random = script.cluster.getRandom();
     script.loop.scheduleTask(
         delayMicros + random.nextLong(-SECOND_MICROS, SECOND_MICROS),

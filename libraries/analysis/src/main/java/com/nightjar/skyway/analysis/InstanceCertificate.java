@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param path whether the plan also commutes with the plans above {@code frontier}
  * @param concurrentCount the number of {@link RelatedPlans} above {@code frontier}
- * @param figures for each rule with a limit, where the guard's worst case leaves the least room
+ * @param figures for each rule with a limit, where the guard's worst case leaves the least headroom
  */
 public record InstanceCertificate(
     PlanId id,
@@ -114,7 +114,7 @@ public record InstanceCertificate(
                     figureByRule.merge(
                         figure.location().rule(),
                         figure,
-                        BinaryOperator.minBy(GuardMeasurement.ROOM_ORDER))));
+                        BinaryOperator.minBy(GuardMeasurement.HEADROOM_ORDER))));
     return figureByRule.values().stream()
         .map(figure -> createFigure(figure, slicer.getAirspace()))
         .toList();

@@ -68,7 +68,7 @@ public record ClusterAnswer(
   /** Omits the partitions of a single shard, which do not affect routing. */
   public ClusterAnswer {
     if (shardMap.shardCount() == 1) {
-      shardMap = new ShardMap(1, List.of(), shardMap.networkZones());
+      shardMap = new ShardMap(1, List.of(), shardMap.getNetworkZones());
     }
   }
 }

@@ -67,13 +67,13 @@ public final class ShardMapJson {
   public static void writeShardMap(JsonGenerator generator, ShardMap shardMap) throws IOException {
     generator.writeStartObject();
     generator.writeNumberField("shard_count", shardMap.shardCount());
-    writeNumbersField(generator, "first_zones", shardMap.firstZones());
-    writeNumbersField(generator, "network_zones", shardMap.networkZones());
+    writeNumbersField(generator, "first_zones", shardMap.getFirstZones());
+    writeNumbersField(generator, "network_zones", shardMap.getNetworkZones());
     // The hash of a cluster's configuration covers this text, so defaults must stay omitted.
-    if (shardMap.version() != ShardMap.FIRST_VERSION || !shardMap.hasDefaultPartitions()) {
-      generator.writeNumberField("version", shardMap.version());
-      writeNumbersField(generator, "partition_shards", shardMap.partitionShards());
-      writeNumbersField(generator, "range_partitions", shardMap.rangePartitions());
+    if (shardMap.getVersion() != ShardMap.FIRST_VERSION || !shardMap.hasDefaultPartitions()) {
+      generator.writeNumberField("version", shardMap.getVersion());
+      writeNumbersField(generator, "partition_shards", shardMap.getPartitionShards());
+      writeNumbersField(generator, "range_partitions", shardMap.getRangePartitions());
     }
     generator.writeEndObject();
   }

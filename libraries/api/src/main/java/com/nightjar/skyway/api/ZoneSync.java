@@ -5,7 +5,6 @@ import com.nightjar.skyway.model.Amendments;
 import com.nightjar.skyway.model.Closures;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.ErrorCode;
-import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.model.Permits;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
@@ -149,13 +148,14 @@ public final class ZoneSync {
       }
       Permits permits = findPermits(reference);
       Plan plan =
-          createPlan(operator, reference, Closures.editPermits(zone.constraints(), _ -> permits));
+          Plan.ofConstraints(
+              operator, reference, Closures.editPermits(zone.constraints(), _ -> permits));
       PlanValidator.validatePlan(plan, airspace);
       addZone(plan);
     }
     for (String reference : activeByReference.keySet()) {
       if (!references.contains(reference)) {
-        addZone(createPlan(operator, reference, List.of()));
+        addZone(Plan.ofConstraints(operator, reference, List.of()));
       }
     }
   }
@@ -357,10 +357,6 @@ public final class ZoneSync {
         : new RequestException(
             ErrorCode.UNAVAILABLE,
             "another client changed \"%s\"; repeat the sync".formatted(plan.reference()));
-  }
-
-  private static Plan createPlan(String operator, String reference, List<Constraint> freezes) {
-    return new Plan(operator, reference, 1, Noise.UNSTATED, false, List.of(), freezes, List.of());
   }
 
   private static Stream<PlanId> streamIds(List<ListedPlan> closures) {

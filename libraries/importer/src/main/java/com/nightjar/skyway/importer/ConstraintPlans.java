@@ -3,7 +3,6 @@ package com.nightjar.skyway.importer;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.CompactCells;
 import com.nightjar.skyway.model.Constraint;
-import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanSize;
 import com.nightjar.skyway.model.PlanValidator;
@@ -18,7 +17,7 @@ import java.util.stream.Stream;
 public final class ConstraintPlans {
   private static final int MAX_PART_COUNT = 1000;
 
-  /** At 18 bytes of JSON for each, this leaves room in a request for the other fields. */
+  /** At 18 bytes of JSON for each, this leaves space in a request for the other fields. */
   private static final int MAX_LISTED_CELL_COUNT = 50_000;
 
   private ConstraintPlans() {}
@@ -63,15 +62,8 @@ public final class ConstraintPlans {
     }
     return IntStream.range(0, parts.size())
         .mapToObj(index ->
-            new Plan(
-                operator,
-                createReference(reference, index, parts.size()),
-                1,
-                Noise.UNSTATED,
-                false,
-                List.of(),
-                parts.get(index),
-                List.of()))
+            Plan.ofConstraints(
+                operator, createReference(reference, index, parts.size()), parts.get(index)))
         .toList();
   }
 

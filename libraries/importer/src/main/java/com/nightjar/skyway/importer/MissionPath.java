@@ -102,10 +102,6 @@ final class MissionPath {
     hasLanded = false;
   }
 
-  double getOffsetRadius() {
-    return offsetRadiusMeters;
-  }
-
   void setOffsetRadius(double meters) {
     offsetRadiusMeters = meters;
   }

@@ -66,7 +66,7 @@ final class FormulaScenario implements Scenario {
     Operation.Submit target = cancellationTargets.peekFirst();
     if (target != null && atMicros - target.atMicros() >= CANCELLATION_DELAY_MICROS) {
       cancellationTargets.removeFirst();
-      Plan cancellation = Plans.createOrder(target.operator(), "f" + index, List.of());
+      Plan cancellation = Plan.ofConstraints(target.operator(), "f" + index, List.of());
       return new Operation.Submit(
           atMicros, target.region(), cancellation, List.of(target.plan().reference()));
     }
@@ -77,7 +77,7 @@ final class FormulaScenario implements Scenario {
     boolean isCancelled = random.nextDouble() < CANCELLED_SHARE;
     String reference = (isCancelled ? Plans.TARGET_PREFIX : "f") + index;
     Plan plan =
-        Plans.createOrder("operator-" + random.nextInt(100), reference, List.of())
+        Plan.ofConstraints("operator-" + random.nextInt(100), reference, List.of())
             .withEffects(member.reservations(), member.constraints(), List.of());
     String region = regions.get(group.size() % regions.size()).name();
     Operation.Submit submit = new Operation.Submit(atMicros, region, plan, List.of());

@@ -98,8 +98,8 @@ final class IncidentScenario implements Scenario {
       int end = Math.min(surveys.size(), first + PlanValidator.MAX_REPLACES_COUNT);
       Plan plan =
           first == 0
-              ? Plans.createOrder(Plans.AUTHORITY, "freeze", constraints)
-              : Plans.createOrder(Plans.AUTHORITY, "cancel" + first, List.of());
+              ? Plan.ofConstraints(Plans.AUTHORITY, "freeze", constraints)
+              : Plan.ofConstraints(Plans.AUTHORITY, "cancel" + first, List.of());
       events.add(
           new Event(
               operationCount / 3, layout.getNearestRegion(), plan, surveys.subList(first, end)));
@@ -138,7 +138,7 @@ final class IncidentScenario implements Scenario {
         List.of(createConstraint(layout, window, false, listRow(0), FORMULA_COLUMN_COUNT / 2 + 1)));
     long index = operationCount * 2 / 3;
     for (int order = 0; order < orders.size(); order++) {
-      Plan plan = Plans.createOrder(Plans.AUTHORITY, "formula" + order, orders.get(order));
+      Plan plan = Plan.ofConstraints(Plans.AUTHORITY, "formula" + order, orders.get(order));
       events.add(new Event(index, layout.getNearestRegion(), plan, List.of()));
     }
     addFormulaFlights(layout, index);

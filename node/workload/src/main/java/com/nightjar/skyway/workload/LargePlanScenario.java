@@ -64,7 +64,7 @@ final class LargePlanScenario implements Scenario {
               Plans.createFlight(
                   "long-range", "survey" + index, 1, 60, createSurvey(hubCell, slot));
           default ->
-              Plans.createOrder(
+              Plan.ofConstraints(
                   Plans.AUTHORITY, "freeze" + index, createFreeze(hub.layout().getMetro(), slot));
         };
     return new Operation.Submit(atMicros, hub.layout().getNearestRegion(), plan, List.of());

@@ -2,8 +2,6 @@ package com.nightjar.skyway.workload;
 
 import com.nightjar.skyway.model.AirspaceConfig;
 import com.nightjar.skyway.model.CellSet;
-import com.nightjar.skyway.model.Constraint;
-import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.Window;
@@ -70,12 +68,6 @@ final class Plans {
   static Plan createFlight(
       String operator, String reference, int units, int noiseDb, List<Reservation> reservations) {
     return new Plan(operator, reference, units, noiseDb, false, reservations, List.of(), List.of());
-  }
-
-  /** Returns a plan without reservations. With no constraints either, it is a cancellation. */
-  static Plan createOrder(String operator, String reference, List<Constraint> constraints) {
-    return new Plan(
-        operator, reference, 1, Noise.UNSTATED, false, List.of(), constraints, List.of());
   }
 
   /** Reserves {@code route} in segments, and returns the time of arrival at its end. */

@@ -78,7 +78,7 @@ final class RushScenario implements Scenario {
     if (draw >= 1 - READ_SHARE - CONSTRAINT_SHARE) {
       List<Constraint> constraints = List.of(createConstraint(hub, departureSeconds));
       return new Operation.Submit(
-          atMicros, region, Plans.createOrder(Plans.AUTHORITY, reference, constraints), List.of());
+          atMicros, region, Plan.ofConstraints(Plans.AUTHORITY, reference, constraints), List.of());
     }
     // From 5 to 19 cell widths: 1.7 to 6.6 km, with short trips more common.
     double distance = 5 + 14 * Math.pow(random.nextDouble(), 1.6);
@@ -91,7 +91,7 @@ final class RushScenario implements Scenario {
       String reference, long atMicros, Flight target, boolean isAmendment) {
     List<String> targets = List.of(target.reference());
     if (!isAmendment) {
-      Plan cancellation = Plans.createOrder(target.hub().operator(), reference, List.of());
+      Plan cancellation = Plan.ofConstraints(target.hub().operator(), reference, List.of());
       return new Operation.Submit(atMicros, target.region(), cancellation, targets);
     }
     long departureSeconds = target.departureSeconds() + random.nextInt(30, 300);

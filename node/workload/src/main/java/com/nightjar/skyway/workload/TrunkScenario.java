@@ -82,7 +82,7 @@ final class TrunkScenario implements Scenario {
             random.nextBoolean(),
             List.of(getCorridorName(origin), getCorridorName(destination)),
             1);
-    return Plans.createOrder(Plans.AUTHORITY, reference, List.of(constraint));
+    return Plan.ofConstraints(Plans.AUTHORITY, reference, List.of(constraint));
   }
 
   private Plan createFlight(String reference, int origin, int destination, long startSeconds) {

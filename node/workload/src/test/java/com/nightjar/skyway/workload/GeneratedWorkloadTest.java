@@ -127,7 +127,7 @@ final class GeneratedWorkloadTest {
             .forEach(cell ->
                 regionsByZone
                     .computeIfAbsent(
-                        Zones.getCoarseZone(Zones.getCellZone(cell)), _ -> new HashSet<>())
+                        Zones.getAncestorZone(Zones.getCellZone(cell), 3), _ -> new HashSet<>())
                     .add(submit.region()));
       }
     }

@@ -27,10 +27,6 @@ public final class LayerSlots {
     return ((1L << BAND_LAYER_COUNT) - 1) << (band * BAND_LAYER_COUNT);
   }
 
-  public static int getLane(int layer, long slot) {
-    return layer % BAND_LAYER_COUNT * Tiles.PERIOD_SLOT_COUNT + Tiles.getSlotOffset(slot);
-  }
-
   public static int getLayer(int band, int lane) {
     return band * BAND_LAYER_COUNT + lane / Tiles.PERIOD_SLOT_COUNT;
   }

@@ -83,12 +83,12 @@ record FilingRules(Submission submission, Airspace airspace, long nowMicros) {
     return starts;
   }
 
-  static FilingDeadline spareStartedFlights(
+  static FilingDeadline limitToFlightStarts(
       FilingDeadline deadline, List<DecidedPlan> flights, FlightStarts starts) {
     FilingDeadline earliest = deadline;
     for (DecidedPlan flight : flights) {
       if (starts.findStartNanos(flight.getId()) instanceof Long startNanos) {
-        earliest = earliest.spareStartedFlight(flight.plan(), startNanos);
+        earliest = earliest.limitToFlightStart(flight.plan(), startNanos);
       }
     }
     return earliest;

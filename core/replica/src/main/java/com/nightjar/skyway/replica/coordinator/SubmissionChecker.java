@@ -133,22 +133,22 @@ final class SubmissionChecker {
           submission,
           targets,
           () -> createRules(submission).checkTargets(targets),
-          this::spareStartedTargets,
+          this::limitToTargetStarts,
           handler);
     }
 
-    private void spareStartedTargets(FilingDeadline deadline) {
+    private void limitToTargetStarts(FilingDeadline deadline) {
       if (!submission.options().rejectsStartedTargets()) {
         readContingency(deadline);
         return;
       }
       List<DecidedPlan> flights =
           targets.stream()
-              .filter(target -> submission.options().sparesTarget(target.getId()))
+              .filter(target -> submission.options().requiresUnstartedTarget(target.getId()))
               .toList();
       findStarts(
           flights,
-          starts -> readContingency(FilingRules.spareStartedFlights(deadline, flights, starts)));
+          starts -> readContingency(FilingRules.limitToFlightStarts(deadline, flights, starts)));
     }
 
     private void readContingency(FilingDeadline deadline) {

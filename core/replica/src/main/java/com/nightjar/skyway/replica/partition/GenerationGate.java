@@ -1,6 +1,5 @@
 package com.nightjar.skyway.replica.partition;
 
-import com.nightjar.skyway.engine.Attempt;
 import com.nightjar.skyway.engine.Engine;
 import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.DecidedPlan;
@@ -89,12 +88,6 @@ final class GenerationGate {
   /** The configuration lacks a stored change while a lower one is deferred. */
   void addStoredPlan(DecidedPlan plan) {
     addAttempt(plan.position(), plan.plan());
-  }
-
-  void removeAttempt(Attempt attempt) {
-    AttemptKey key = new AttemptKey(attempt.getPosition(), attempt.getPlan().id());
-    handoverAttempts.remove(key);
-    announcementAttempts.remove(key);
   }
 
   void advanceWatermark(int stream, long position) {

@@ -235,11 +235,6 @@ public final class CertificateAuthority {
         files.getNodeCertificate(nodeName), List.of(signCertificate(builder, key)));
   }
 
-  /** Returns the end of the validity of the first PEM certificate in {@code file}. */
-  public static Instant readExpiry(Path file) throws IOException {
-    return PemFiles.readCertificates(file).getFirst().getNotAfter().toInstant();
-  }
-
   private X500Name getName() {
     return X500Name.getInstance(certificate.getSubjectX500Principal().getEncoded());
   }

@@ -74,10 +74,6 @@ public final class SalvageGuard {
         });
   }
 
-  public boolean mayLackTargets() {
-    return replica.getConfiguration().mayLackTargets();
-  }
-
   /** It follows a read, so that this node has the configuration of the cluster's origin. */
   public void checkClearance(PlanId id, Plan flight) {
     if (mayBeDamaged(id, flight)) {

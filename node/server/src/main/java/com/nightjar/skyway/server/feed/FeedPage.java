@@ -6,7 +6,6 @@ import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanRecord;
-import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.replica.PlanPage;
 import com.nightjar.skyway.replica.ReadBound;
 import com.nightjar.skyway.replica.ReadResult;
@@ -110,7 +109,7 @@ final class FeedPage {
       RequestContext context, ReplicaCalls replica, ClosureFinder closures) {
     List<PlanRecord> records = result.value().records();
     List<PlanId> targetIds =
-        records.stream().flatMap(record -> listReplaced(record.decided()).stream()).toList();
+        records.stream().flatMap(record -> record.decided().listReplacedIds().stream()).toList();
 
     Map<PlanId, String> ownerByTarget = new ConcurrentHashMap<>();
     Set<PlanId> closureIds = ConcurrentHashMap.newKeySet();
@@ -153,7 +152,7 @@ final class FeedPage {
                 (closureIds.isEmpty() ? List.<PlanRecord>of() : records).iterator(),
                 record ->
                     Futures.visitAll(
-                        listReplaced(record.decided()).stream()
+                        record.decided().listReplacedIds().stream()
                             .filter(closureIds::contains)
                             .iterator(),
                         id -> addReopening(context, replica, closures, record, id))))
@@ -208,7 +207,7 @@ final class FeedPage {
     }
     authority.ownRecords.add(record);
     getAudience(getOwner(record.decided())).ownRecords.add(record);
-    for (PlanId id : listReplaced(record.decided())) {
+    for (PlanId id : record.decided().listReplacedIds()) {
       // A target is missing if 0.2.0 archived it or a forced recovery lost it, or, in an unordered
       // page, until its shard answers.
       String owner = ownerByTarget.get(id);
@@ -233,12 +232,6 @@ final class FeedPage {
 
   private static String getOwner(DecidedPlan plan) {
     return PlanCodec.decodeOperator(plan.plan().content());
-  }
-
-  private static List<PlanId> listReplaced(DecidedPlan plan) {
-    return plan.verdict().status() == Status.ADMITTED
-        ? PlanCodec.decodePreamble(plan.plan().content()).replaces()
-        : List.of();
   }
 
   /** Fills {@link #activeClosures}, and ends the page before a closure beyond their limit. */

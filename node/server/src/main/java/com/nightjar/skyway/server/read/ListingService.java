@@ -291,7 +291,7 @@ public final class ListingService {
       this.isSelected = isSelected;
     }
 
-    /** Returns whether the page has room for more. */
+    /** Returns whether the page has capacity for more. */
     boolean addRecord(PlanRecord record) {
       if (!isSelected.test(record)) {
         return true;

@@ -3,7 +3,6 @@ package com.nightjar.skyway.server.read;
 import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.Review;
 import com.nightjar.skyway.model.DecidedPlan;
-import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
@@ -73,17 +72,12 @@ public final class Reviews {
   /** A void record stays void, so each record's id depends on its predecessor. */
   public static Plan createRecord(
       String reviewer, PlanId quarantinedId, @Nullable PlanId revision, State state) {
-    return new Plan(
+    return Plan.ofCancellation(
         reviewer,
         (revision == null ? DISMISSAL_REFERENCE : REVISION_PREFIX + revision)
             + (state.lastRecordPosition() == Positions.ORIGIN
                 ? ""
                 : " after " + Positions.formatPosition(state.lastRecordPosition())),
-        1,
-        Noise.UNSTATED,
-        false,
-        List.of(),
-        List.of(),
         List.of(quarantinedId));
   }
 

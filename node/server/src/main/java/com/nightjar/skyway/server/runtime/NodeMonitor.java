@@ -94,7 +94,7 @@ final class NodeMonitor implements AutoCloseable {
 
   /** Tells the replicas which plans the disk has space for. */
   void watchDisk() throws IOException {
-    AtomicReference<DiskSpace> latest = new AtomicReference<>(measureSpace());
+    AtomicReference<DiskSpace> latest = new AtomicReference<>(generations.measureDiskSpace());
     Supplier<DiskSpace> getSpace = () -> Objects.requireNonNull(latest.get());
     metrics.addGauge("disk.free.bytes", _ -> getSpace.get().freeBytes());
     metrics.addGauge("disk.total.bytes", _ -> getSpace.get().totalBytes());
@@ -103,7 +103,7 @@ final class NodeMonitor implements AutoCloseable {
         fileThread,
         DISK_INTERVAL,
         () -> {
-          DiskSpace space = measureSpace();
+          DiskSpace space = generations.measureDiskSpace();
           latest.set(space);
           MemoryLevel oldLevel = generations.getCurrent().getRegistry().getOwnDiskLevel();
           for (GenerationRuntime replica : generations.listReplicas()) {
@@ -165,14 +165,6 @@ final class NodeMonitor implements AutoCloseable {
     successor
         .getRegistry()
         .publishOtherGeneration(oldest.getIndexBytes(), isShort && !isHandoverKnown);
-  }
-
-  private DiskSpace measureSpace() throws IOException {
-    return DiskSpace.measureSpace(
-        settings.dataDirectory(),
-        generations.listReplicas().stream()
-            .flatMap(replica -> replica.listStoreDirectories().stream())
-            .toList());
   }
 
   private void watchCertificate(String label, Path file, Supplier<Instant> getExpiry) {

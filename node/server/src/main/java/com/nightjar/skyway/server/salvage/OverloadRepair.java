@@ -27,8 +27,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the live plans that no longer fit together, because a plan that made room for one is lost.
- * Started flights keep their airspace first, then constraints, and then the other flights.
+ * Finds the live plans that no longer fit together, because a plan that freed capacity for one is
+ * lost. Started flights keep their airspace first, then constraints, and then the other flights.
  */
 final class OverloadRepair {
 

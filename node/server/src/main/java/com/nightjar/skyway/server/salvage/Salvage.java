@@ -9,7 +9,6 @@ import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.DamagedZones;
 import com.nightjar.skyway.model.EncodedPlan;
-import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
@@ -103,15 +102,7 @@ public final class Salvage {
   }
 
   static Plan createCancellation(PlanId target) {
-    return new Plan(
-        OPERATOR,
-        REFERENCE,
-        1,
-        Noise.UNSTATED,
-        /* isEmergency= */ false,
-        List.of(),
-        List.of(),
-        List.of(target));
+    return Plan.ofCancellation(OPERATOR, REFERENCE, List.of(target));
   }
 
   private SalvageReport writeOutputs(Path backupFile) throws IOException {

@@ -22,13 +22,13 @@ final class ZoneClasses {
     addZone(0);
     for (Layout layout : layouts) {
       ShardMap map = layout.shardMap();
-      map.firstZones().forEach(this::addZone);
-      if (map.firstZones().isEmpty() && map.getPartitionCount() > 1) {
+      map.getFirstZones().forEach(this::addZone);
+      if (map.getFirstZones().isEmpty() && map.getPartitionCount() > 1) {
         for (int zone = 0; !Zones.isNetworkZone(zone); zone += BLOCK_ZONE_COUNT) {
           addZone(zone);
         }
       }
-      IntStream.range(0, map.networkZones().size())
+      IntStream.range(0, map.getNetworkZones().size())
           .map(Zones::getNetworkZone)
           .forEach(this::addZone);
     }

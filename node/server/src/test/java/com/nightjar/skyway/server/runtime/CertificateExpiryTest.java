@@ -6,8 +6,11 @@ import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.server.cluster.CertificateAuthority;
 import com.nightjar.skyway.server.cluster.SecurityFiles;
 import com.nightjar.skyway.server.transport.PeerTls;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -40,7 +43,7 @@ class CertificateExpiryTest {
 
   @Test
   void expiryChangesOnlyOnceTheNewCertificateIsLoaded() throws Exception {
-    Instant oldExpiry = CertificateAuthority.readExpiry(files.getNodeCertificate("a-0"));
+    Instant oldExpiry = readExpiry(files.getNodeCertificate("a-0"));
 
     byte[] oldKey = Files.readAllBytes(files.getNodeKey("a-0"));
 
@@ -68,11 +71,19 @@ class CertificateExpiryTest {
     CertificateExpiry first = new CertificateExpiry(tls.getServerContext()::getCertificateExpiry);
     Instant expiry = first.getExpiry();
 
-    assertThat(CertificateAuthority.readExpiry(files.getNodeCertificate("b-0")))
+    assertThat(readExpiry(files.getNodeCertificate("b-0")))
         .isAfter(expiry.plus(Duration.ofDays(6)));
     assertThat(
             Stream.of(721, 719, 718, 695)
                 .map(hours -> first.pollWarning(expiry.minus(Duration.ofHours(hours)))))
         .containsExactly(false, true, false, true);
+  }
+
+  private static Instant readExpiry(Path file) throws Exception {
+    try (InputStream input = Files.newInputStream(file)) {
+      var certificate =
+          (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
+      return certificate.getNotAfter().toInstant();
+    }
   }
 }

@@ -35,4 +35,4 @@ Damage that no peer can supply, in a descriptor or an index, sets only the store
 
 Three real nodes took 1,200 operations/s of `percolation`. All three had flipped bits, two of them in the same first block, and two had 100 to 200 KB of overlapping damage: the scrubs repaired 149 blocks within 45 s, and no node exited.
 A node then started with a damaged block, a missing image and a damaged one. Two nodes with a damaged descriptor, and one with a damaged table, each exited once and copied their stores. A damaged run went unnoticed for two minutes, because nothing read it.
-`verify` passed 248,871 plans, none of them refused. One [fault](bug-loading-nodes-repair-no-block.md) remains. Archived ranges and late plans were not damaged.
+`verify` passed 248,871 plans, none of them refused. It found one [fault](bug-loading-nodes-repair-no-block.md). Archived ranges and late plans were not damaged.

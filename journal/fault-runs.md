@@ -96,7 +96,7 @@ Three regions shared three cores of a busy machine, with a warm-up of 5 s, so th
 A rehearsal of the commands (`random`, 8 s, no fault injected, passed) is not counted. It shared the cores with seed 501.
 
 Nodes of every two-shard run, and of the twelve-region `empty-disk`, logged an error from Netty: "Failed to submit a listener notification task.
-Event loop shut down?". In all 61 entries of the three-region runs, `LayoutQuery.connectSocket` used an event loop that had terminated. It broke no promise, and is not fixed.
+Event loop shut down?". In all 61 entries of the three-region runs, `LayoutQuery.connectSocket` used an event loop that had terminated. It broke no promise. It now runs on that loop, and fails once the loop stops (`PeerListenerTest`).
 
 ## A planted bug that escaped
 

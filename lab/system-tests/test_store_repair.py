@@ -85,7 +85,6 @@ def test_majority_with_damaged_descriptors_keeps_its_logs_and_recovers() -> None
             assert [path.name for path in cluster.get_data_directory(name).glob("corrupt-1/*")] == ["store"]
 
 
-@pytest.mark.known_bug("loading-nodes-repair-no-block")
 def test_nodes_that_start_together_repair_each_other() -> None:
     with create_small_cluster(init_options=["--partitions=1"]) as cluster:
         history = store_plans(cluster)

@@ -78,7 +78,8 @@ final class GenerationRuntime {
     TransportConfig transportConfig = configs.createTransportConfig(layout, config);
     transportId = transportConfig.transportId();
     transport = new PeerTransport(transportConfig, listener);
-    storeRepair = new StoreRepair(layout, config, listener);
+    storeRepair = new StoreRepair(layout, config, listener, configs.getListenHost(configs.getNode(layout)));
+    try {
     replica =
         LoadedReplica.load(
             config,
@@ -87,6 +88,9 @@ final class GenerationRuntime {
             transport,
             storeRepair,
             failure);
+    } finally {
+      storeRepair.finishLoad();
+    }
     replica.sequencer().publishRecoveredPosition();
 
     ClusterOrigin origin = configs.getOrigin(layout);
@@ -256,7 +260,7 @@ final class GenerationRuntime {
     transport.startAccepting();
     replica.sequencer().startRecovery();
     workers.startThreads();
-    storeRepair.startScrubbing(replica.storesByPartition());
+    storeRepair.startScrubbing();
     protocolLoop.getThread().startThread();
   }
 

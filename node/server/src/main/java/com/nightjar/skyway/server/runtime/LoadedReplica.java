@@ -136,7 +136,7 @@ record LoadedReplica(
                     failure.reportFailure(
                         "cannot write " + directory.getStoreDirectory(partition), error)));
       }
-      stores.forEach((partition, store) -> store.setPeers(repair.createPeerStores(partition)));
+      repair.setStores(stores);
       int workerCount = new WorkerLayout(config).getWorkerCount();
       SystemEnvironment environment =
           new SystemEnvironment(transport, restartFile, config.nodeIndex(), workerCount);
@@ -186,6 +186,7 @@ record LoadedReplica(
       return new LoadedReplica(
           environment, stores, sequencer, registry, workers, observer.syncProgress());
     } catch (IOException | RuntimeException error) {
+      repair.setStores(Map.of());
       try (Resources files = new Resources()) {
         stores.values().forEach(files::addResource);
         if (log != null) {

@@ -22,6 +22,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -49,13 +50,17 @@ final class StoreRepair {
   private final String nodeName;
   private final List<String> peers;
   private final PeerListener listener;
+  private final String listenHost;
   private final CountDownLatch stopSignal = new CountDownLatch(1);
   private final Thread scrubThread =
       Thread.ofPlatform().name("scrub").daemon().unstarted(this::scrubStores);
   private volatile Layout layout;
   private volatile Map<Integer, DiskPlanStore> storesByPartition = Map.of();
+  private boolean isLoading = true;
+  private @Nullable PeerListener loadListener;
 
-  StoreRepair(Layout layout, ReplicaConfig config, PeerListener listener) {
+  StoreRepair(Layout layout, ReplicaConfig config, PeerListener listener, String listenHost) {
+    this.listenHost = listenHost;
     this.layout = layout;
     this.listener = listener;
     List<Topology.Node> nodes = layout.topology().nodes();
@@ -73,15 +78,20 @@ final class StoreRepair {
 
   /** Lets the replicas in {@code generations} answer their peers. */
   static void startServing(PeerListener listener, Generations generations) {
+    startServing(listener, id -> generations.findReplica(id).orElseThrow().getStoreRepair());
+  }
+
+  private static void startServing(PeerListener listener, Function<UUID, StoreRepair> findRepair) {
     listener.setRequestHandler(
         LayoutDocument.PLANS,
         (document, isSender) -> {
           try {
             Request request = ResponseJson.parseResponse(document, Request.class);
-            StoreRepair repair =
-                generations.findReplica(request.layoutId()).orElseThrow().getStoreRepair();
-            if (!repair.layout.hasNode(request.nodeName()) || !isSender.test(request.nodeName())) {
-              throw new IOException("the sender is not node " + request.nodeName());
+            StoreRepair repair = findRepair.apply(request.layoutId());
+            if (!repair.layout.id().equals(request.layoutId())
+                || !repair.layout.hasNode(request.nodeName())
+                || !isSender.test(request.nodeName())) {
+              throw new IOException("the sender is not node " + request.nodeName() + " of this layout");
             }
             return CompletableFuture.supplyAsync(
                 () -> repair.encodePlans(request), Thread::startVirtualThread);
@@ -96,15 +106,25 @@ final class StoreRepair {
     layout = movedLayout;
   }
 
-  PeerStores createPeerStores(int partition) {
-    return peers.isEmpty()
-        ? PeerStores.NONE
-        : (range, accept) ->
-            fetchPlans(new Request(layout.id(), nodeName, partition, range), accept);
+  /** Replaces the stores that fetch from peers and serve them. No peer reads the earlier ones. */
+  synchronized void setStores(Map<Integer, DiskPlanStore> stores) {
+    storesByPartition = stores;
+    if (!peers.isEmpty()) {
+      stores.forEach((partition, store) ->
+          store.setPeers((range, accept) ->
+              fetchPlans(new Request(layout.id(), nodeName, partition, range), accept)));
+    }
   }
 
-  void startScrubbing(Map<Integer, DiskPlanStore> stores) {
-    storesByPartition = stores;
+  /** Frees the peer port, if the load has bound it. */
+  synchronized void finishLoad() {
+    isLoading = false;
+    if (loadListener != null) {
+      loadListener.close();
+    }
+  }
+
+  void startScrubbing() {
     scrubThread.start();
   }
 
@@ -146,8 +166,26 @@ final class StoreRepair {
           return true;
         }
       }
+      serveDuringLoad();
     } while (System.nanoTime() - startNanos < FETCH_TIMEOUT.toNanos() && !waitForStop(RETRY_DELAY));
     return false;
+  }
+
+  /**
+   * The peers may be waiting in their loads too, before which no node binds its peer port. Until
+   * {@link #finishLoad}, that port therefore serves the intact blocks, and nothing else.
+   */
+  private synchronized void serveDuringLoad() {
+    if (!isLoading || loadListener != null) {
+      return;
+    }
+    loadListener = listener.createEmptyListener();
+    startServing(loadListener, _ -> this);
+    try {
+      loadListener.startListening(listenHost, layout.findNode(nodeName).orElseThrow().peerPort());
+    } catch (IOException error) {
+      LoggerFactory.getLogger(StoreRepair.class).warn("cannot serve blocks during the load", error);
+    }
   }
 
   private byte @Nullable [] queryPeer(String peer, Request request) {

@@ -21,6 +21,7 @@ import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.nio.channels.ClosedChannelException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -59,7 +60,7 @@ final class LayoutQuery {
       PeerAddress peer, LayoutDocument kind, byte @Nullable [] offer) {
     return CompletableFuture.supplyAsync(
             () -> new InetSocketAddress(peer.host(), peer.port()), Thread::startVirtualThread)
-        .thenCompose(address -> connectSocket(address, peer.name(), kind, offer));
+        .thenComposeAsync(address -> connectSocket(address, peer.name(), kind, offer), eventLoop);
   }
 
   /** Answers on {@code channel}, whose preamble has been read. */
@@ -155,6 +156,9 @@ final class LayoutQuery {
 
   private CompletableFuture<byte[]> connectSocket(
       InetSocketAddress address, String peerName, LayoutDocument kind, byte @Nullable [] offer) {
+    if (eventLoop.isShuttingDown()) {
+      return CompletableFuture.failedFuture(new ClosedChannelException());
+    }
     if (address.isUnresolved()) {
       return CompletableFuture.failedFuture(new UnknownHostException(address.getHostString()));
     }

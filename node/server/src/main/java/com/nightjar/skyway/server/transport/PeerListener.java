@@ -49,7 +49,7 @@ public final class PeerListener implements AutoCloseable {
   private final TransportMonitor monitor;
   private final LayoutQuery layoutQuery;
   private final SessionRegistry sessionRegistry = new SessionRegistry();
-  private volatile Function<LayoutDocument, byte[]> layoutSource = _ -> new byte[0];
+  private volatile @Nullable Function<LayoutDocument, byte[]> layoutSource;
   private volatile Consumer<byte[]> offerReceiver = _ -> {};
   private final Map<LayoutDocument, RequestHandler> handlersByKind = new ConcurrentHashMap<>();
   private volatile Supplier<VersionRange> versionSource =
@@ -63,7 +63,14 @@ public final class PeerListener implements AutoCloseable {
     layoutQuery = new LayoutQuery(eventLoop, tls, monitor, this::getVersions);
   }
 
-  /** Sets the answer to a peer's {@link #queryLayout}. */
+  /** Returns a listener with this one's certificate and versions, but none of its handlers. */
+  public PeerListener createEmptyListener() {
+    PeerListener listener = new PeerListener(tls, monitor.getLogger());
+    listener.setVersionSource(versionSource);
+    return listener;
+  }
+
+  /** Sets the answer to a peer's {@link #queryLayout}. Until then it fails. */
   public void setLayoutSource(Function<LayoutDocument, byte[]> source) {
     layoutSource = source;
   }
@@ -181,8 +188,9 @@ public final class PeerListener implements AutoCloseable {
   void answerLayoutQuery(Channel channel, LayoutDocument kind) {
     if (kind == LayoutDocument.OFFER) {
       layoutQuery.receiveOffer(channel, offerReceiver);
-    } else if (kind == LayoutDocument.SUMMARY || kind == LayoutDocument.FULL) {
-      layoutQuery.answerQuery(channel, layoutSource.apply(kind));
+    } else if ((kind == LayoutDocument.SUMMARY || kind == LayoutDocument.FULL)
+        && layoutSource instanceof Function<LayoutDocument, byte[]> source) {
+      layoutQuery.answerQuery(channel, source.apply(kind));
     } else if (handlersByKind.get(kind) instanceof RequestHandler handler) {
       layoutQuery.answerRequest(channel, handler);
     } else {

@@ -124,5 +124,6 @@ The two `recovery-model-*.patch` files are separate changes to the C++ model of 
 | | [parallel-verification](parallel-verification.md) | How is a run verified that one machine cannot hold? |
 | | [total-order-baseline](total-order-baseline.md) | What is a fair single-log comparison? |
 | | [secure-cluster-checks](secure-cluster-checks.md) | What did long fuzzing and a first use of the commands find? |
+| | [checker-review](checker-review.md) | Are the changed checkers and fault tests as strict as before? |
 | | [promise-check](promise-check.md) | Does an independent black-box check find a broken promise? |
 | | [ci-time](ci-time.md) | Where does the CI spend its time, and what shortened it? |

@@ -6,7 +6,7 @@ A salvage keeps a crossing replacement although its target, in one shard alone, 
 
 | symptom | cause | fix | test |
 |---|---|---|---|
-| A kept, admitted cancellation was saved again as `excluded`, and `verify` failed (seeds 7 and 11). | `Retention.isRowRetained` skipped the store if the target was recent, because a cancellation lies above its target. A resent target lies above it. | A bare cancellation is always looked up in the store. The shortcut only decides whether to prefetch. The cost of those index lookups is not measured. | `RetentionTest.findsCancellationWhoseLostTargetIsSavedAgain` |
+| A kept, admitted cancellation was saved again as `excluded`, and `verify` failed (seeds 7 and 11). | `Retention.isRowRetained` skipped the store if the target was recent, because a cancellation lies above its target. A resent target lies above it. | After a salvage, a bare cancellation is always looked up in the store. The cost of those index lookups is not measured. | `RetentionTest.findsCancellationWhoseLostTargetIsSavedAgain` |
 | A kept plan got 404 when resent. | Its targets were checked before its own id. | After a salvage, an unknown target takes the path of an archived one. | `SalvageTest.refusesResendOfLostFlightWhoseAmendmentIsKept` |
 | A resent flight was active beside its kept amendment. | The report named only such targets as were in doubt. | `LaterVersions` lists the missing targets and original ids of kept plans. The configuration holds them, and they get 400. | the same |
 | Versions 1 and 3 of a flight were both active. | Only the lost version 2 named version 1. | The salvage withdraws a plan if a later one has its original id. | `SalvageShardTest.deactivatesEarlierVersionsOfKeptAmendment` |

@@ -59,4 +59,4 @@ That helps only between runs or days, and I did not measure it alone. One run of
 ## Independent review of the slices
 
 A reviewer (a model) planted 72 more errors in four profiles: another plan's conflict, a conflict in another slot, a core with a member less or more, and a false certificate.
-Seven slices and five parts each gave the result of one slice. `SlicedVerificationTest` keeps those cases. Reads were only reviewed, and exits from a freeze that span slices were not tested.
+Seven slices and five parts each gave the result of one slice. `SlicedVerificationTest` keeps those cases. A [second review](checker-review.md) planted errors in reads. Exits from a freeze that span slices were not tested.

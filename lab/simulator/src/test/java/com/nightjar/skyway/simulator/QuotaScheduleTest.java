@@ -55,6 +55,9 @@ final class QuotaScheduleTest {
     bookUntilRefused(
         Arrays.copyOfRange(cells, planCount + 1, cells.length), 1, "memory for live plans");
     assertThat(admittedIds).hasSizeLessThan(planCount * 21 / 20);
+    assertThat(node.getProcess().getStatus().engine().indexBytes())
+        .isLessThan(statistics.indexBytes() * 1001 / 1000);
+    assertThat(node.getProcess().getStatus().memory().level()).isEqualTo(MemoryLevel.NORMAL);
     checkRelease(cells[cells.length - 1]);
   }
 

@@ -78,16 +78,17 @@ final class GenerationRuntime {
     TransportConfig transportConfig = configs.createTransportConfig(layout, config);
     transportId = transportConfig.transportId();
     transport = new PeerTransport(transportConfig, listener);
-    storeRepair = new StoreRepair(layout, config, listener, configs.getListenHost(configs.getNode(layout)));
+    storeRepair =
+        new StoreRepair(layout, config, listener, configs.getListenHost(configs.getNode(layout)));
     try {
-    replica =
-        LoadedReplica.load(
-            config,
-            dataDirectory,
-            configs.openRestartFile(layout),
-            transport,
-            storeRepair,
-            failure);
+      replica =
+          LoadedReplica.load(
+              config,
+              dataDirectory,
+              configs.openRestartFile(layout),
+              transport,
+              storeRepair,
+              failure);
     } finally {
       storeRepair.finishLoad();
     }

@@ -91,7 +91,8 @@ final class StoreRepair {
             if (!repair.layout.id().equals(request.layoutId())
                 || !repair.layout.hasNode(request.nodeName())
                 || !isSender.test(request.nodeName())) {
-              throw new IOException("the sender is not node " + request.nodeName() + " of this layout");
+              throw new IOException(
+                  "the sender is not node " + request.nodeName() + " of this layout");
             }
             return CompletableFuture.supplyAsync(
                 () -> repair.encodePlans(request), Thread::startVirtualThread);

@@ -1,0 +1,21 @@
+# Are the changed checkers and fault tests as strict as before?
+
+A reviewer (a model) who wrote none of them read these changes between fd3020e6 and e04400adf. For `lab/checker/pom.xml`, `ClusterRecord`, and `airspace.py`, `cluster.py`,
+`derived_load.py` and `edges.py`, the review starts at release 0.3.0. Two tests had become weaker, and were repaired. No change had hidden a fault.
+
+| checker or test | change | verdict |
+|---|---|---|
+| the verifier's slices | They replace components. | As strict. Reads had no test across slices. `findsExactlyTheChangedReads` now plants 36 errors in three profiles: a missing, repeated or unrequested entry, and wrong units or capacity. Seven slices and five parts find each, and pass the 36 right reads. |
+| `HistoryVerifierTest`, `SlicedVerificationTest` | The passing listing of `CONFLICTS` at 1,000/s was deleted with the components. | **Was weaker.** It is back as `passesListingWithManyConflicts`. |
+| `ClusterRecord`, `pom.xml` | salvaged intervals, the version | Equal without a salvage. Inside an interval, verdicts are assumed, and `ActiveSetChecker` checks the resulting active plans. |
+| `QuotaScheduleTest` | After a restart, the operator may book up to 5% more plans. | **Was weaker**, because nothing bounded the memory then. It now requires the same index size, within 0.1%, at both refusals: 29,377,424 and 29,377,760 bytes. My first bound, on the used bytes, was wrong: they rise by 4.4%, because the refusal follows the allocation of a 4 MiB block. |
+| `AcknowledgementScheduleTest` | It allows five 503s and three answers within 400 ms, in one half second of elections. | Stricter. It had ignored every error, and allowed 2 s throughout. |
+| `ClockScheduleTest`, `UndeterminedTimeScheduleTest`, `PositionLeadScheduleTest` | Expected failures now require a verdict within 2 s. | Stricter. Two bounds follow the new design: a shard follows another by 240 s, and a rejoined node may lead by 300 ms. `doesNotFollowShardThatIsBeyondBudget` keeps the upper limit. |
+| `SlowLeaderScheduleTest`, `ForwardingScheduleTest` | A slow node keeps its stream. | Equal. The deadlines are unchanged, and the second now counts the forwarded plans. |
+| `ProgressChecker`, `ProbePlans` | A probe always has 2 s instead of up to 12. Clocks are corrected above a skew of 10 minutes instead of 5 s, and no time is skipped. | Stricter. An attested group gets `confirm-time` instead of corrected clocks, which is also an operator's action. |
+| `NarrowLinkTest` | It models the connections' queues, and adds four cases. The bound on forwarded plans is measured after 1 s of idleness instead of 5. | Equal: every bound is unchanged. |
+| `RetentionTest` | Its lost target now comes with a salvage's record. | Equal. The bug [needs a salvage](bug-salvage-resends.md), since a cancellation is otherwise stamped above its decided target. |
+| `RecoveryCommandsTest`, `outage_cases.py` | They damage the log as well as the store. | Equal. With its log, such a node now recovers, which `test_majority_with_damaged_descriptors_keeps_its_logs_and_recovers` requires. The test of scopes is stricter. |
+| `check.py` | permits, and the denial `take_off_passed` | Stricter for clearances. More amendments may get the 503 of a filing deadline, but each was already allowed a 400, or has one of the new deadlines. |
+| `edges.py`, `archive_cases.py`, `faults.py` | new limits, the scope `recovery` | Equal. The limits are tested on both sides. |
+| `airspace.py`, `cluster.py`, `derived_load.py` | They use the harness's parts, and add withdrawals at the deadline. | Equal. |

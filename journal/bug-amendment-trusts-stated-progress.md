@@ -49,3 +49,6 @@ it is denied with `take_off_passed` once the route, with its passed part, has re
 **Independent test.** A tester (a model) sent 13 sequences of delays, advances, releases and diversions for a flight that stayed on the ground, to three secure regions while a node was killed. No shift or release
 was cleared after its take-off had passed. Two diversions were, even with a freeze over the first take-off cell: one with `starts_in_air`, and one that restated only the rest of the route. Both are the limit above.
 The stored `starts_in_air` cannot deny them, because a new take-off in the current slot has it too.
+
+A second tester judged that limit no wrong answer. Such a version's clearance is about its own route, and a new plan with that route gets the same one; a freeze over any cell of it denies both. The claim
+gains only what any amendment within its target has: it stays admitted under a later freeze, without a clearance. Only aircraft tracking could tell more, so the manual states the limit.

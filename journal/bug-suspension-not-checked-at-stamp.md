@@ -28,3 +28,18 @@ sends it once more (`FinalRefusalTest.authorizesPlanAgainAfterConcurrentChangeOf
 A node that was cut off for under 1.5 s could still save a plan that was sent after the suspension's answer. That answer now waits until the change is 2 s old, by which
 time a node has either received it or stopped proposing. A round trip for each plan would have closed the gap too, but on the main path.
 Test: `test_briefly_isolated_node_saves_no_plan_that_is_sent_after_a_suspension`. In it 0.3.0 proposed the plan and answered 504; that such a plan can then commit is reasoned.
+
+## Slow disks
+
+The manual promised enforcement from 2 s on, and the [quorum floor](quorum-floor.md) accepted up to 20 s for a lagging node. An independent tester found that no lag was needed:
+with log writes of 3 s in one shard, the suspension stayed undecided for longer than `AccessCheck` held plans, and nodes of both shards admitted the operator's plans.
+
+| option | assessment |
+|---|---|
+| always delay the answer by 22 s | Every suspension would exceed the default `wait_ms` |
+| add the node's own allowance to the hold | A node with fast disks has none, and waits for the slow shard's vote just as long |
+| hold each plan until the node's lag is below 1.5 s | It doubles every verdict's time under slow disks |
+| **hold for 22 s, if the change names the operator** | Chosen. A node receives the change's entry before any sync, and only that operator waits. Its plans get 503 after 5 s |
+
+A change of keys or issuers concerns every operator, so it still holds plans for only 2 s, and under slow disks it takes effect with its verdict at each node.
+Test: `test_no_node_saves_a_plan_that_is_sent_2_s_after_a_suspension_that_slow_disks_delay` failed before for both shards.

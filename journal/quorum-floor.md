@@ -72,5 +72,5 @@ An independent tester (a model) ran each of these twice on real nodes, at 10 pla
 ## Cost and limits
 
 A frame has 16 more bytes. After a majority was ahead, flights that end within the lead get 503 in every shard, and no longer only in that one.
-With slow disks in another shard than the command's, a node that also lags can accept a suspended operator's plan for up to 20 s after the suspension.
+Slow disks delay the revocation of token keys, [but not a suspension](bug-suspension-not-checked-at-stamp.md#slow-disks).
 Shards that are over 10 minutes apart, as after a first start with wrong clocks, still wait for each other.

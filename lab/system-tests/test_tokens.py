@@ -21,6 +21,7 @@ from cluster_harness import (
     wait_until,
 )
 from cluster_harness.dense_airspace import CELLS, create_airspace_json
+from cluster_harness.disk_faults import DiskFaults
 from cluster_harness.http2_connection import Http2Connection
 from cluster_harness.ports import HOST, allocate_port
 from cluster_harness.scenarios import UNEVEN_ROUND_TRIPS_MS, create_indexed_flight
@@ -162,6 +163,29 @@ def test_briefly_isolated_node_saves_no_plan_that_is_sent_after_a_suspension():
         response = cluster.send_request("/v1/plans", create_flight("after", get_slot_start(7200)), node=node)
         healing.join()
         assert response.status in (403, 503), response
+
+
+@pytest.mark.parametrize("name", ["region2-0", "region2-1"])
+def test_no_node_saves_a_plan_that_is_sent_2_s_after_a_suspension_that_slow_disks_delay(name):
+    with Cluster(shard_count=2, auto_start=False) as cluster, ThreadPoolExecutor(50) as executor:
+        faults = DiskFaults(cluster.directory)
+        cluster.launch_nodes(*cluster.names[0::2])
+        cluster.launch_nodes(*cluster.names[1::2], environment=faults.environment)
+        cluster.wait_until_healthy()
+        cell = cluster.group_cells_by_shard()[cluster.nodes[name]["shard"]][0]
+        faults.delay_writes(".log", 3000)
+        time.sleep(10)
+        change = {"base_version": 0, "operator": {"operator": "acme", "suspended": True}}
+        suspension = create_plan("admin", "suspension", change=change)
+        answer = executor.submit(cluster.send_request, "/v1/plans?wait_ms=25000", suspension)
+        time.sleep(2.5)
+        futures = []
+        while not answer.done():
+            flight = create_flight(f"after-{len(futures)}", get_slot_start(3600 + 60 * len(futures)), cells=[cell])
+            futures.append(executor.submit(cluster.send_request, "/v1/plans?wait_ms=25000", flight, node=name))
+            time.sleep(0.5)
+        require(answer.result().status == 200 and len(futures) > 0, f"the suspension got {answer.result()}")
+        assert {future.result().status for future in futures} <= {403, 503}
 
 
 def test_silent_issuer_delays_no_connection_and_no_token_of_the_cluster():

@@ -2,7 +2,9 @@ package com.nightjar.skyway.replica.partition;
 
 import com.nightjar.skyway.engine.EngineReader;
 import com.nightjar.skyway.model.Configuration;
+import com.nightjar.skyway.model.ConfigurationEdit;
 import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.OperatorSettings;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
@@ -16,6 +18,12 @@ import com.nightjar.skyway.replica.message.PartitionRequest;
 final class AccessCheck {
   /** An older change waits for an unavailable shard, and must not stop the others. */
   private static final long MAX_PENDING_CHANGE_AGE_MICROS = 2_000_000;
+
+  /**
+   * A change of one operator holds back only that operator, so it may take as long as the slowest
+   * disks that still decide plans. Those may be another shard's, whose latency is unknown here.
+   */
+  private static final long MAX_PENDING_SETTINGS_AGE_MICROS = 22_000_000;
 
   private final EngineReader engine;
   private final PartitionHealth health;
@@ -40,15 +48,21 @@ final class AccessCheck {
               .formatted(submit.authorizedVersion()));
     }
     return engine.getIndexedPosition() >= submit.after()
-        && !engine.hasPendingChange(
-            Positions.createPosition(health.getClockMicros() - MAX_PENDING_CHANGE_AGE_MICROS, 0),
-            edit -> edit.mayWithdrawAccess(decodeOperator(submit)));
+        && !hasPendingChange(submit, ConfigurationEdit.class, MAX_PENDING_CHANGE_AGE_MICROS)
+        && !hasPendingChange(submit, OperatorSettings.class, MAX_PENDING_SETTINGS_AGE_MICROS);
   }
 
   boolean isOutdated(PartitionRequest.Submit submit) {
     Configuration configuration = engine.getConfiguration();
     return submit.authorizedVersion() < configuration.getVersion()
         && configuration.mayWithdrawAccess(decodeOperator(submit), submit.authorizedVersion());
+  }
+
+  private boolean hasPendingChange(
+      PartitionRequest.Submit submit, Class<? extends ConfigurationEdit> type, long maxAgeMicros) {
+    return engine.hasPendingChange(
+        Positions.createPosition(health.getClockMicros() - maxAgeMicros, 0),
+        edit -> type.isInstance(edit) && edit.mayWithdrawAccess(decodeOperator(submit)));
   }
 
   private static String decodeOperator(PartitionRequest.Submit submit) {

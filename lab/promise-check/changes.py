@@ -33,7 +33,7 @@ class Changes:
         """Returns the exit code."""
         token_file = self.cluster.directory / "admin.jwt"
         command = [self.cluster.launcher, *arguments, f"--cluster={self.cluster.directory / 'cluster'}"]
-        command += [] if arguments[0] == "restore" else [f"--token-file={token_file}", "--no-session"]
+        command += [] if arguments[0] in ("restore", "reconfigure") else [f"--token-file={token_file}", "--no-session"]
         sent = time.monotonic()
         result = await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True, timeout=180)
         fields |= {"sent": sent, "exit_code": result.returncode, "output": result.stdout + result.stderr}

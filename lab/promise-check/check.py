@@ -18,9 +18,12 @@ from check_changes import check_changes
 from check_derived import check_derived, group_requests
 from check_feeds import check_feeds
 from check_flights import check_flights
+from check_privacy import check_privacy
+from check_zones import check_zones
 from derived_load import PENDING_TARGET_SUFFIX
 from http_client import NO_ANSWER, NOT_CONNECTED
 from serial_rule import REDACTED, Plan, SerialHistory, find_closed_layers
+from zone_load import REFERENCE_PREFIX
 
 ACKNOWLEDGED = (200, 202)
 UNKNOWN = (504, NO_ANSWER)
@@ -97,6 +100,8 @@ class Checker:
 
     def list_requests(self, entry):
         """Returns the requests that may have saved the entry. A review's record replaces the reviewed plan."""
+        if entry["reference"].startswith(REFERENCE_PREFIX):
+            return self.events["zone_sync"]
         target_id = next(iter(entry["plan"].get("replaces", [])), None)
         derived = self.derived_requests.get(entry["reference"]) or self.derived_requests.get(target_id, [])
         return self.attempts.get(get_entry_key(entry), derived)
@@ -154,6 +159,8 @@ class Checker:
             check_changes(self)
             check_derived(self)
             check_flights(self)
+            check_privacy(self)
+            check_zones(self)
         return self
 
     def check_saved_plans(self):

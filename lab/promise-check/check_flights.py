@@ -56,6 +56,7 @@ def check_content(checker: "Checker", event: Record, plan: Record, entry: Record
         names.append("reservations")
         actual, saved = Plan(plan, plan.get("rule_version", 2)), checker.history.plans[entry["id"]]
         is_equal = all(plan[name] == expected[name] for name in ("operator", "reference"))
+        is_equal &= not saved.layers or all(plan.get(n) == expected.get(n) for n in ("aircraft_id", "contact"))
         is_equal &= (actual.units, {*actual.target_ids}) == (saved.units, {*saved.target_ids})
         is_equal &= not saved.layers or actual.energy == saved.energy
     is_equal &= all(describe_airspace(plan.get(n, [])) == describe_airspace(expected.get(n, [])) for n in names)

@@ -52,25 +52,32 @@ class Cluster:
         self.tokens = {}
         self.client_type = Http2Client if is_http2 else HttpClient
         self.launcher = launcher
+        self.launcher_by_node = {}
+        self.directory_label_by_node = {}
         self.command_prefix = []
         self.heap_mib_by_node = {}
         self.has_warm_up = False
         self.has_proxies = True
+        self.proxy_ports = {}
+        self.forwards_datagrams = False
 
     async def __aenter__(self):
         self.create_cluster_directory()
         links = itertools.permutations(self.nodes, 2) if self.has_proxies else []
-        proxy_ports = {link: next(self.free_ports) for link in links}
+        self.proxy_ports = {link: next(self.free_ports) for link in links}
         for name in self.nodes:
-            directory = shutil.copytree(self.directory / "cluster", self.directory / f"cluster-{name}")
-            set_peer_ports(directory, name, proxy_ports)
-        self.network = start_proxies(self.nodes, proxy_ports)
+            self.copy_cluster_directory(name)
+        self.network = start_proxies(self.nodes, self.proxy_ports, forwards_datagrams=self.forwards_datagrams)
         self.start_nodes(self.nodes)
         return self
 
     async def __aexit__(self, *exception):
         await self.stop_nodes(list(self.processes))
         self.network.stop_proxies()
+
+    def copy_cluster_directory(self, name):
+        directory = shutil.copytree(self.directory / "cluster", self.get_cluster_directory(name), dirs_exist_ok=True)
+        set_peer_ports(directory, name, self.proxy_ports)
 
     def create_nodes(self):
         return create_nodes(self.regions, self.shard_count, self.nodes, lambda: next(self.free_ports))
@@ -115,8 +122,11 @@ class Cluster:
         headers = {"Authorization": f"Bearer {token or self.tokens[operator]}"} if self.is_secure else {}
         return headers | ({"Skyway-Session": session} if session else {})
 
+    def get_cluster_directory(self, name):
+        return self.directory / f"cluster-{self.directory_label_by_node.get(name, name)}"
+
     def get_data_directory(self, name):
-        return self.directory / f"data-{name}"
+        return self.directory / f"data-{self.directory_label_by_node.get(name, name)}"
 
     def create_environment(self, name):
         java_options = f"-Xmx{self.heap_mib_by_node.get(name, 1024)}m -Djava.io.tmpdir={self.directory / 'tmp'}"
@@ -134,8 +144,15 @@ class Cluster:
 
     def start_process(self, label, name, *options):
         """Starts the node called name, with the directories and the log of label."""
-        command = [*self.command_prefix, self.launcher, "node", "--name", name, *options]
-        command += ["--cluster", self.directory / f"cluster-{label}", "--data", self.get_data_directory(label)]
+        command = [
+            *self.command_prefix,
+            self.launcher_by_node.get(name, self.launcher),
+            "node",
+            "--name",
+            name,
+            *options,
+        ]
+        command += ["--cluster", self.get_cluster_directory(label), "--data", self.get_data_directory(label)]
         command += ["--link-delays", self.directory / "delays.json"]
         with open(self.directory / f"{label}.log", "ab") as log:
             self.processes[label] = subprocess.Popen(command, env=self.create_environment(name), stdout=log, stderr=log)

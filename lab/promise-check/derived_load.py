@@ -4,6 +4,7 @@ import asyncio
 import time
 
 from airspace import format_time
+from cells import list_representatives
 from serial_rule import CLEARANCE_LEAD_SECONDS
 
 MAX_DELAY_SECONDS = 300
@@ -17,14 +18,46 @@ async def send_copies(load, kind, client, path, body, **fields):
         await asyncio.gather(*(load.send_request(kind, client, path, body, **fields) for _ in copies))
 
 
+def create_flight(load, client):
+    flight = load.generator.create_plan("acme", []) | {"operator": client.operator}
+    flight = {name: value for name, value in flight.items() if name not in ("aircraft_id", "contact")}
+    return flight | load.generator.create_aircraft(client.operator)
+
+
 async def submit_delayed_flight(load, client):
     if load.delayed_flights and load.random.random() < 0.3:
         client, flight = load.choose_recent(load.delayed_flights)
     else:
-        flight = load.generator.create_plan("acme", []) | {"operator": client.operator}
+        flight = create_flight(load, client)
         load.delayed_flights.append((client, flight))
     path = f"/v1/flights?max_delay_seconds={MAX_DELAY_SECONDS}"
     await send_copies(load, "delayed_flight", client, path, {"plan": flight})
+
+
+async def submit_batches(load, client):
+    """Sends rival orders for one hub, and an invalid one, in up to three overlapping batches at once."""
+    random, hub = load.random, create_flight(load, client)["reservations"]
+    flights = [create_flight(load, client) | {"reservations": hub} for _ in range(random.randint(2, 6))]
+    flights += [flight for owner, flight in load.delayed_flights[-6:] if owner.operator == client.operator][:2]
+    load.delayed_flights += [(client, flight) for flight in flights]
+    flights.append(create_flight(load, client) | {"units": 0})
+    batches = [random.sample(flights, random.randint(2, len(flights))) for _ in range(random.randint(1, 3))]
+    path = f"/v1/flights/batch?max_delay_seconds={MAX_DELAY_SECONDS}"
+    bodies = [{"flights": [{"plan": flight} for flight in batch]} for batch in batches]
+    await asyncio.gather(*(load.send_request("batch", client, path, body) for body in bodies))
+
+
+async def read_foreign_plan(load, client):
+    """Asks about any operator's plan, or about its area. The checker searches the answer for private values."""
+    plan, answer = load.choose_recent(load.acknowledgements)
+    paths = [f"/v1/plans/{answer['id']}{suffix}" for suffix in ("", "/explanation", "/order", "/certificate")]
+    paths += [f"/v1/plans/{answer['id']}/clearance", f"/v1/closures/{answer['id']}"]
+    requests = [(path, None) for path in paths]
+    requests.append((f"/v1/plans?operator={plan['operator']}&reference={plan['reference']}&include=plan", None))
+    for window in plan.get("reservations", [])[:1]:
+        area = {"cells": list_representatives(window["cells"]), "start": window["start"], "end": window["end"]}
+        requests += 2 * [("/v1/active-plans", area), ("/v1/inquiry", area)]
+    await load.send_request("foreign_read", client, *load.random.choice(requests), answer["session"], id=answer["id"])
 
 
 async def review_plan(load, _):
@@ -56,7 +89,7 @@ async def withdraw_at_deadline(load, client):
     """Sends a withdrawal with unless_started and three requests for clearance around the flight's deadline."""
     deadline = int(time.time()) + 2
     start = deadline + CLEARANCE_LEAD_SECONDS
-    flight = load.generator.create_plan("acme", []) | {"operator": client.operator}
+    flight = create_flight(load, client)
     flight["reservations"] = [flight["reservations"][0] | {"start": format_time(start), "end": format_time(start + 60)}]
     status, answer = await load.send_request("submit", client, "/v1/plans", flight, plan=flight)
     if status != 200 or answer["status"] != "admitted":
@@ -78,6 +111,8 @@ async def withdraw_at_deadline(load, client):
 OPERATION_BY_KIND = {
     "withdrawal": withdraw_at_deadline,
     "delayed_flight": submit_delayed_flight,
+    "batch": submit_batches,
+    "foreign_read": read_foreign_plan,
     "review": review_plan,
     "pending": replace_pending_plan,
 }

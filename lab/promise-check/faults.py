@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import re
 import shutil
 import signal
 import time
@@ -60,6 +61,12 @@ class Faults:
         await asyncio.sleep(2)
         with self.record_interval(recovered=self.all_nodes):
             await asyncio.sleep(2)
+
+    async def print_metric(self, name):
+        """Prints each running node's value, which shows whether a fault has had its effect."""
+        headers = self.cluster.create_headers("authority")
+        answers = [await client.send_request("GET", "/metrics", headers) for client in self.cluster.clients.values()]
+        print(f"  {name}:", *(re.findall(rf"(?m)^{name} (.+)$", str(text)) for _, _, text in answers), flush=True)
 
     async def rejoin_nodes(self, nodes):
         """Starts nodes beside a running majority, and records the first health answer of each."""
@@ -222,10 +229,36 @@ class Faults:
             await asyncio.sleep(self.random.uniform(0.2, 1.5))
         self.cluster.network.set_faults()
 
+    async def lose_packets(self):
+        self.cluster.network.set_faults(loss_ratio=0.05)
+        await self.hold_fault([], LONG_FAULT_SECONDS / 2)
+        await self.print_metric("skyway_peer_retransmitted_packets_total")
+        await self.kill_minority()
+        self.cluster.network.set_faults()
+
+    async def lose_many_packets(self):
+        for _ in range(10):
+            self.cluster.network.set_faults(loss_ratio=self.random.choice([0, 0.2, 0.4, 0.7, 1]))
+            await asyncio.sleep(self.random.uniform(0.3, 1.5))
+        self.cluster.network.set_faults()
+
+    async def slow_down_node(self):
+        """One node runs for a quarter of the time, so the others take over its requests. Then it is killed."""
+        nodes, deadline = [self.random.choice(self.all_nodes)], time.monotonic() + LONG_FAULT_SECONDS
+        while time.monotonic() < deadline:
+            self.cluster.signal_nodes(nodes, signal.SIGSTOP)
+            await asyncio.sleep(0.12)
+            self.cluster.signal_nodes(nodes, signal.SIGCONT)
+            await asyncio.sleep(0.04)
+        await self.print_metric("skyway_steered_ratio")
+        await self.cluster.stop_nodes(nodes)
+        await self.rejoin_nodes(nodes)
+
 
 SCENARIOS = [
     "kill_minority", "terminate_minority", "kill_majority", "kill_all", "kill_all_and_erase_minority",
     "kill_during_recovery", "pause_minority", "pause_randomly", "erase_disks", "restore_old_disks", "corrupt_log",
     "corrupt_store", "corrupt_index", "partition_minority", "block_outbound", "block_inbound", "block_links_randomly",
-    "restart_with_minority_down", "attest_majority", "kill_shard",
+    "restart_with_minority_down", "attest_majority", "kill_shard", "lose_packets", "lose_many_packets",
+    "slow_down_node",
 ]  # fmt: skip

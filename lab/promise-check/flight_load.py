@@ -72,6 +72,7 @@ class FlightLoad:
         client, is_large = random.choice(self.load.clients), random.random() < 0.12
         route = self.create_route(self.choose_start(), is_large)
         flight = self.create_plan(client, reservations=route, units=random.choice([1, 1, 2]), noise_db=58)
+        flight |= self.load.generator.create_aircraft(client.operator)
         version = await self.load.submit_plan(client, flight, None, 4)
         for _ in range(random.randint(1, MAX_VERSION_COUNT)):
             if not version or version["status"] != "admitted" or self.load.is_stopping:

@@ -62,7 +62,7 @@ class LayoutFaults(Faults):
         for name in cluster.nodes.keys() - nodes:
             await asyncio.to_thread(cluster.processes[name].wait, 60)
             del cluster.processes[name]
-            shutil.rmtree(cluster.directory / f"cluster-{name}")
+            shutil.rmtree(cluster.get_cluster_directory(name))
             (cluster.directory / f"cluster/nodes/{name}/node.crt").unlink(missing_ok=True)
         cluster.nodes, self.all_nodes = nodes, list(nodes)
         cluster.connect_clients()

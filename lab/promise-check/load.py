@@ -123,7 +123,7 @@ class Load:
         session = client.session if self.random.random() < 0.6 else None
         kinds = {"new": 66, "duplicate": 6, "plan": 8, "occupancy": 10, "state": 4, "listing": 3, "dry_run": 3}
         kinds |= {"reference": 4, "clearance": 4, "health": 4, "delayed_flight": 3, "review": 3, "pending": 3}
-        kinds |= {"withdrawal": 4}
+        kinds |= {"withdrawal": 4, "batch": 1, "foreign_read": 5}
         (kind,) = self.random.choices(list(kinds), list(kinds.values()))
         if kind == "new" or not client.acknowledged_ids or self.generator.is_old_release:
             await self.submit_new_plan(client)

@@ -17,7 +17,7 @@ class PlanGenerator:
         self.plan_count = 0
         self.is_old_release = False
         self.has_added_network = True
-        self.has_permits = False
+        self.has_latest_fields = False
 
     def get_newest_start(self):
         return self.base_seconds + self.plan_count * SLOT_SECONDS // PLANS_PER_SLOT
@@ -55,7 +55,7 @@ class PlanGenerator:
             constraint["limit"] = random.randint(0, 4)
         if (kind == "capacity_cap" or (kind == "freeze" and not self.is_old_release)) and random.random() < 0.5:
             constraint["layers"] = self.choose_layers()
-        if kind == "freeze" and self.has_permits and random.random() < 0.6:
+        if kind == "freeze" and self.has_latest_fields and random.random() < 0.6:
             constraint["exempt_operators"] = random.sample(["acme", "bolt", "authority"], random.randint(0, 2))
             constraint["binds_emergencies"] = random.random() < 0.5
         return constraint
@@ -64,6 +64,11 @@ class PlanGenerator:
         self.plan_count += 1
         choice = {"type": "corridor_access", "corridors": list(NETWORKS["wide"]), "at_least": 1, **self.create_window()}
         return {"operator": operator, "reference": f"plan-{self.plan_count}", "constraints": [choice]}
+
+    def create_aircraft(self, operator):
+        """The values name their operator, so that the checker finds them in any other's answer."""
+        names = self.random.choice([[], ["aircraft_id"], ["aircraft_id", "contact"]]) if self.has_latest_fields else []
+        return {name: f"private-{operator}-{name}-{self.plan_count}" for name in names}
 
     def create_plan(self, operator, target_ids, is_expiring=False, held_reservations=()):
         """An expiring flight's first reservation has ended. An amendment may repeat held_reservations."""
@@ -94,7 +99,7 @@ class PlanGenerator:
             plan["noise_db"] = random.randint(57, 64)
         if operator == "authority" and random.random() < 0.2:
             plan["emergency"] = True
-        return plan
+        return plan | self.create_aircraft(operator)
 
 
 def respell_plan(plan):

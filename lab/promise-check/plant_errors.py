@@ -12,6 +12,7 @@ from airspace import format_time
 from amendments import get_attempt_key, parse_seconds, transform_route
 from cells import count_class_members, list_children
 from check import Checker, read_events
+from zone_load import REFERENCE_PREFIX
 
 
 def select_events(events, kind, predicate=lambda event: True, status=200):
@@ -344,7 +345,92 @@ def expand_large_closure(events):
     cells[:] = [child for cell in cells for child in list_children(cell)]
 
 
+def list_batch_results(events):
+    """Yields (plan, results, index) for each flight of an answered batch."""
+    for event in select_events(events, "batch"):
+        for index, request in enumerate(event["body"]["flights"]):
+            yield request["plan"], event["answer"]["results"], index
+
+
+def reverse_batch_results(events):
+    for event in select_events(events, "batch"):
+        event["answer"]["results"].reverse()
+
+
+def omit_batch_result(events):
+    next(select_events(events, "batch"))["answer"]["results"].pop()
+
+
+def misreport_delay(events):
+    next(results[i] for _, results, i in list_batch_results(events) if "verdict" in results[i])["delay_seconds"] += 60
+
+
+def accept_invalid_flight(events):
+    results, index = next((results, i) for plan, results, i in list_batch_results(events) if plan.get("units") == 0)
+    results[index] = {"verdict": {}}
+
+
+def leak_contact(events):
+    event = next(select_events(events, "foreign_read", lambda e: e["operator"] == "bolt"))
+    event["answer"]["contact"] = "private-acme-contact-1"
+
+
+def leak_flight_id(events):
+    flight = next(select_events(events, "submit", lambda e: e["operator"] == "acme" and "reservations" in e["plan"]))
+    next(select_events(events, "state", lambda e: e["operator"] == "bolt"))["answer"]["id"] = flight["answer"]["id"]
+
+
+def fail_foreign_read(events):
+    next(select_events(events, "foreign_read"))["status"] = 500
+
+
+def drop_aircraft_of_amendments(events):
+    for event in select_events(events, "final_listing"):
+        for entry in event["answer"]["plans"]:
+            if "amendment" in entry["plan"]:
+                entry["plan"].pop("aircraft_id", None)
+
+
+def cancel_changed_zones(events):
+    for event in select_events(events, "final_listing"):
+        for entry in event["answer"]["plans"]:
+            if entry["reference"].startswith(REFERENCE_PREFIX) and entry["plan"].get("replaces"):
+                entry["plan"]["constraints"] = []
+
+
+def accept_truncated_file(events):
+    next(select_events(events, "zone_sync"))["is_truncated"] = True
+
+
+def omit_zones(events):
+    for event in select_events(events, "zone_sync"):
+        event["radii"]["9-a"] = 100
+
+
+def invent_zone_changes(events):
+    for event in select_events(events, "zone_sync"):
+        event["answer"]["changes"].append({"id": "unknown"})
+
+
+def ignore_changed_files(events):
+    for event in select_events(events, "zone_sync"):
+        event["answer"]["changes"].clear()
+
+
 PLANTED_ERRORS = {
+    reverse_batch_results: "a result is that of its flight, with its delay",
+    misreport_delay: "a result is that of its flight, with its delay",
+    omit_batch_result: "a delayed flight gets a documented status",
+    accept_invalid_flight: "a batch saves no invalid flight",
+    leak_contact: "only the operator and the authority see an aircraft or contact",
+    leak_flight_id: "no answer names another operator's flight",
+    fail_foreign_read: "a read of another's plan gets a documented status",
+    drop_aircraft_of_amendments: "an amendment is its request, applied once",
+    cancel_changed_zones: "a sync never opens what all files close",
+    accept_truncated_file: "a sync gets 400 exactly for a truncated file",
+    omit_zones: "after a sync the closures equal the file",
+    invent_zone_changes: "a sync reports only admitted plans",
+    ignore_changed_files: "a sync saves plans exactly if the file has changed",
     shift_twice_everywhere: "an amendment is its request, applied once",
     drop_present_routes_everywhere: "a flight that was diverted in the air has no gap",
     file_amendments_one_day_later: "no change decided before valid_from is filed after it",
@@ -411,9 +497,11 @@ def count_violations(path, plant_error=None):
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("history", type=Path, help="a history.jsonl that passes, recorded with --changes")
-    path = parser.parse_args().history
+    parser.add_argument("--processes", type=int, default=3)
+    options = parser.parse_args()
+    path = options.history
     missed_count = 0
-    with ProcessPoolExecutor(3) as executor:
+    with ProcessPoolExecutor(options.processes) as executor:
         results = executor.map(partial(count_violations, path), [None, *PLANTED_ERRORS])
         baseline = next(results)
         for (plant_error, promise), counts in zip(PLANTED_ERRORS.items(), results, strict=True):

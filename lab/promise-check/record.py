@@ -13,8 +13,10 @@ from changes import Changes
 from cluster import OPERATOR_SCOPES, SKYWAY, Cluster, ExternalCluster
 from faults import SCENARIOS
 from flight_load import FlightLoad
-from layout_faults import LAYOUT_SCENARIOS, LayoutFaults, run_layout_change
+from layout_faults import LAYOUT_SCENARIOS, run_layout_change
 from load import History, Load
+from maintenance_faults import MAINTENANCE_SCENARIOS, MaintenanceFaults
+from zone_load import ZoneLoad
 
 EXTERNAL_START_SECONDS = 600
 
@@ -46,10 +48,10 @@ async def record_history(options, cluster, history):
     )
     load = Load(cluster, history, Random(options.seed))
     load.generator.is_old_release = bool(options.upgrade_from)
-    load.generator.has_permits = not options.upgrade_from
+    load.generator.has_latest_fields = not (options.upgrade_from or options.roll_from)
     load.generator.has_added_network = ADDED_NETWORK in cluster.network_names
     changes = Changes(load)
-    faults = LayoutFaults(changes, Random(options.seed))
+    faults = MaintenanceFaults(changes, Random(options.seed))
     if options.changes:
         await changes.prepare_tokens()
     if options.hosts:
@@ -61,6 +63,7 @@ async def record_history(options, cluster, history):
         if options.upgrade_from:
             await upgrade_cluster(load, faults, signal.Signals[options.upgrade_signal])
         flights = group.create_task(FlightLoad(load, Random(options.seed)).run_operations())
+        zones = group.create_task(ZoneLoad(load, Random(options.seed)).run_operations())
         subscribers = [("authority", None), ("acme", None), *(("bolt", node) for node in cluster.nodes)]
         feeds = [group.create_task(load.follow_feed(*subscriber)) for subscriber in subscribers]
         names = options.scenario or faults.random.sample(SCENARIOS, len(SCENARIOS))
@@ -73,7 +76,7 @@ async def record_history(options, cluster, history):
             print(name, flush=True)
             await faults.run_scenario(name)
         load.is_stopping = True
-        await asyncio.gather(operations, flights)
+        await asyncio.gather(operations, flights, zones)
         await asyncio.sleep(3)
         for feed in feeds:
             feed.cancel()
@@ -98,14 +101,16 @@ async def main():
     parser.add_argument(
         "--upgrade-signal", choices=["SIGTERM", "SIGKILL"], default="SIGTERM", help="stops the old nodes"
     )
+    parser.add_argument("--roll-from", type=Path, help="bin/skyway of the previous cluster version, for upgrade_nodes")
+    parser.add_argument("--tcp", action="store_true", help="block UDP between the nodes")
     parser.add_argument("--rate", type=int, default=250, help="operations a second")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--port", type=int, default=27000, help="the first of about 100 ports")
     parser.add_argument(
         "--scenario",
         nargs="+",
-        choices=SCENARIOS + LAYOUT_SCENARIOS,
-        help="default: all but the layout changes, in random order",
+        choices=SCENARIOS + LAYOUT_SCENARIOS + MAINTENANCE_SCENARIOS,
+        help="default: all but the layout changes and the maintenance, in random order",
     )
     parser.add_argument("--changes", action="store_true", help="change the configuration and take backups throughout")
     parser.add_argument(
@@ -113,19 +118,20 @@ async def main():
     )
     parser.add_argument("--seconds", type=int, default=180, help="the duration of the load with --hosts")
     options = parser.parse_args()
-    has_layout_change = any(name in LAYOUT_SCENARIOS for name in options.scenario or ())
-    options.changes |= bool(options.hosts) or has_layout_change
+    scenarios = set(options.scenario or ())
+    options.changes |= bool(options.hosts or scenarios - {*SCENARIOS})
     options.secure |= options.changes
-    launcher = options.upgrade_from or SKYWAY
+    launcher = options.upgrade_from or options.roll_from or SKYWAY
     cluster = (ExternalCluster if options.hosts else Cluster)(
         options.output.resolve(), options.regions, options.shards, options.secure, options.port, options.http2, launcher
     )
-    cluster.has_proxies = not has_layout_change
+    cluster.has_proxies = scenarios.isdisjoint([*LAYOUT_SCENARIOS, "move_nodes"])
+    cluster.forwards_datagrams = not options.tcp
     cluster.has_warm_up = options.warm_up
     if options.hosts:
         for node, host in zip(cluster.nodes.values(), options.hosts, strict=True):
             node["host"] = host
-    if "add_corridors" in (options.scenario or ()):
+    if "add_corridors" in scenarios:
         cluster.network_names.remove(ADDED_NETWORK)
     async with cluster:
         with open(options.output / "history.jsonl", "w") as file:

@@ -12,7 +12,7 @@ import sys
 import time
 from collections import Counter
 from collections.abc import Iterator
-from dataclasses import asdict, dataclass
+from dataclasses import asdict, dataclass, replace
 from datetime import datetime
 from pathlib import Path
 from random import Random
@@ -47,6 +47,7 @@ class Scenario:
     has_backup: bool
     has_archive: bool
     is_old_release: bool
+    adopts_stores: bool = False
 
     @staticmethod
     def choose_scenario(seed: int) -> "Scenario":
@@ -58,6 +59,10 @@ class Scenario:
 
 def hash_files(directory: Path) -> dict[Path, bytes | None]:
     return {path: hashlib.sha1(path.read_bytes()).digest() if path.is_file() else None for path in directory.rglob("*")}
+
+
+def list_states(entries: dict[str, Json]) -> list[list[object]]:
+    return [[entry.get(name) for name in ("id", "position", "status", "replaced_by")] for entry in entries.values()]
 
 
 class SalvageRun:
@@ -209,22 +214,39 @@ class SalvageRun:
                 yield f"salvaged{suffix} differs after a repetition with reordered inputs"
         if hash_files(self.input_directory) != input_hashes:
             yield "an input has changed"
-        cluster.use_successor("restored")
+        cluster.use_successor("adopted" if self.scenario.adopts_stores and self.adopt_stores() else "restored")
         if cluster.has_proxies:
             cluster.heal_links()
         topology = json.loads((cluster.cluster_directory / "topology.json").read_text())
         cluster.start_nodes(*(node["name"] for node in topology["nodes"]))
 
-    def list_entries(self) -> dict[str, Json]:
+    def adopt_stores(self) -> bool:
+        """Kills and repeats `restore --adopt`. Returns False if it refuses because a shard has no usable store."""
+        cluster, data_root = self.cluster, self.cluster.directory / "surviving-data"
+        data_root.mkdir()
+        for source in self.input_directory.glob("region*"):
+            shutil.copytree(source, data_root / source.name)
+        arguments = ["restore", "--backup=salvaged", f"--adopt={data_root}", *cluster.list_successor_options("adopted")]
+        self.interrupt_command(arguments, "*adopted*")
+        for path in cluster.directory.glob("adopted*.partial"):
+            shutil.rmtree(path)
+        if not (cluster.directory / "adopted").exists():
+            result = cluster.run_command(*arguments, check=False)
+            print(f"  adoption: {result.output.strip()}")
+            require(result.exit_code == 0 or "no node of shard" in result.stderr, f"{arguments} ended with {result}")
+        self.counts["adoptions"] += (cluster.directory / "adopted").exists()
+        return (cluster.directory / "adopted").exists()
+
+    def list_entries(self, node: str = "region0-0") -> dict[str, Json]:
         entries: dict[str, Json] = {}
         path = "/v1/plans?limit=10000&consistency=latest&include=plan&retained=true"
-        page = self.cluster.require_answer(path)
+        page = self.cluster.require_answer(path, node=node)
         while True:
             for entry in page["plans"]:
                 require(entries.setdefault(entry["id"], entry) is entry, f"the listing repeats {entry}")
             if "next_after" not in page:
                 return entries
-            page = self.cluster.require_answer(f"{path}&after={page['next_after']}")
+            page = self.cluster.require_answer(f"{path}&after={page['next_after']}", node=node)
 
     def check_sessions(self, report: Json, entries: dict[str, Json]) -> Iterator[str]:
         answers = [item.answer for item in self.load.exchanges if item.status in (200, 202)]
@@ -277,6 +299,9 @@ class SalvageRun:
         yield from self.salvage_and_restore()
         report = json.loads((cluster.directory / "salvaged.report.json").read_text())
         entries = self.list_entries()
+        for name in cluster.processes:
+            if list_states(self.list_entries(name)) != list_states(entries):
+                yield f"the listing of {name} differs from that of the first node"
         acknowledged_ids = {item.answer["id"] for item in exchanges if item.status in (200, 202)}
         self.counts.update(acknowledged=len(acknowledged_ids), missing=len(acknowledged_ids - entries.keys()))
         self.counts.update({field: len(report[field]) for field in ("in_doubt", "withdrawals", "damaged_files")})
@@ -327,5 +352,7 @@ def run_scenario(scenario: Scenario) -> bool:
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("seeds", type=int, nargs="+")
-    results = [run_scenario(Scenario.choose_scenario(seed)) for seed in parser.parse_args().seeds]
+    parser.add_argument("--adopt", action="store_true", help="start the successor on the surviving stores")
+    options = parser.parse_args()
+    results = [run_scenario(replace(Scenario.choose_scenario(s), adopts_stores=options.adopt)) for s in options.seeds]
     sys.exit(0 if all(results) else 1)

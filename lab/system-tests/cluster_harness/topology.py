@@ -30,9 +30,14 @@ def create_topology(regions: Iterable[str], nodes: Mapping[str, Json]) -> Json:
     }
 
 
-def start_proxies(nodes: Mapping[str, Json], proxy_ports: Mapping[Link, int], delay_seconds: float = 0) -> PeerNetwork:
+def start_proxies(
+    nodes: Mapping[str, Json],
+    proxy_ports: Mapping[Link, int],
+    delay_seconds: float = 0,
+    forwards_datagrams: bool = False,
+) -> PeerNetwork:
     routes = [(source, target, port, nodes[target]["peer_port"]) for (source, target), port in proxy_ports.items()]
-    return PeerNetwork(routes, delay_seconds)
+    return PeerNetwork(routes, delay_seconds, forwards_datagrams)
 
 
 def set_peer_ports(cluster_directory: Path, source: str, ports: Mapping[Link, int]) -> None:

@@ -110,3 +110,25 @@ of another shard, but never past its service time. Shards also move their positi
 | a longer error of a majority | Windows are validated against the wrong time until 10 s after its end. Positions move by at most the budget, and eviction is 70 minutes behind them. |
 | a downtime of more than 5 minutes | a lag, until an operator confirms the time |
 | a first start or a restore with a majority of clocks far ahead | It must be repeated with correct clocks. |
+
+## Details as built
+
+These rules and values of release 0.4.0 are too detailed for the [manual](../README.md#documentation).
+
+Timeouts use only the monotonic clock. The *service time*, which validates windows, is the median of the members' wall clocks. It takes a step
+above 100 ms only once a majority has agreed on it for 10 s, so a minority of wrong clocks has no effect. A recovering member that hears no voter waits until f + 1 clocks
+bound their median from each side, within 5 s. A clock that is over 15 minutes behind its log counts as one of the f wrong ones, and an operator can state the time.
+
+The *position clock* drives stamps, watermarks and eviction. It follows the service time, but never goes back, and steps forward only within a budget of 5 minutes,
+which refills at 1% of the time. Eviction is 70 minutes behind it, so a wrong majority loses no booked slot. A larger gap, as after a long downtime, stays
+until an operator [confirms the time](../docs/operations.md#recovery). Only a first start or a restore adopts the service time; if most clocks were far ahead then, it must be repeated.
+A position clock that leads the service time runs at half speed.
+
+| rule | condition |
+|---|---|
+| floor | The floor is the highest position clock that a majority of the group has reported. Frames carry it, a lower clock steps to it, and a start takes it from the log. |
+| shards | A group adopts another shard's floor if that is at most 10 minutes above its own position clock or service time. |
+| cap | A member uses its clock only up to 250 ms beyond those of a majority. |
+
+Tokens expire by the service time too. While both the position clock and a wall clock contradict it, a node answers 503 instead of a 400 or 401 that may depend on the time.
+It then judges tokens by its own clock or, if the position clock is ahead, by the later of that clock and the service time. A deadline that only the position clock has passed gives 503 too.

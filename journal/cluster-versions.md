@@ -66,3 +66,17 @@ The only defect was the output of `finalize`, which named the configuration's ve
 - An old binary on a disk from before the pin opens that disk before it hears of the finalization. It receives nothing.
 - A finalization needs every node. Remove a region that is gone for good first.
 - The simulator runs one build, so it does not test versions.
+
+## Details as built
+
+These rules and values of release 0.4.0 are too detailed for the [manual](../README.md#documentation).
+
+| rule | condition |
+|---|---|
+| pin | Before it files a finalization, a node checks that all nodes serve, support the version and agree on digests. Each then syncs a pin, which an earlier release refuses. The pin lasts until some change has consumed the finalization's base version. |
+| activate | A node syncs the new version when it sees the admitted change, or an authenticated peer that has. A release without that version exits instead. |
+| connect | Two nodes connect only if each has pinned or activated what the other writes. The preamble and the queries for layouts and versions work across all releases. |
+
+1. Add a constant to `ClusterVersion`, with its rule version, its highest cover version and a function that names its new plan fields. Those get 400 until finalization. Defaults never change, and nor do ids or message tags.
+2. Mark new bytes by a version, flag or tag, and keep reading the old ones. Write them only from that version on: the API has it from `LayoutService`, and a transport from `PeerListener.getVersions`.
+3. Run `lab/system-tests/test_rolling_upgrade.py`. Its earlier build is this tree without the constant, unless `PREVIOUS_SKYWAY` names a launcher.

@@ -77,3 +77,29 @@ postponements there, because flights were still being booked. Changes at 20,000 
 
 - A suspension needs a majority of every shard, although no verdict depends on it.
 - Every node keeps all changes in memory, and indexes all changed cells again at each rule change.
+
+## Details as built
+
+These rules and values of release 0.4.0 are too detailed for the [manual](../README.md#documentation).
+
+The cluster directory is version 0 of the *configuration*. Each change creates the next version, at one position on every replica.
+A plan is judged, explained and verified under the version of its position. Changes need no restart, and backups include them.
+
+`skyway config airspace` raises or lowers capacities and retires corridors, from the present slot or from `--start`, rounded up to a slot. Where two changes overlap,
+the later version decides from its own start on. A retired corridor's cells remain as ordinary airspace; give them capacity 0 to close them.
+
+If active plans would break the new rules, the change is refused with their ids. Withdraw them, or add `--after-conflicts` to start after the last one.
+A constraint without an end must be withdrawn.
+
+| `skyway operator` with | effect |
+|---|---|
+| `suspend NAME` | Its requests get 403 until `resume`. Its plans stay active. It can still read them, shorten or cancel a started flight, leave a freeze and declare an overstay. In an insecure cluster, only its plans are refused |
+| `revoke-tokens NAME` | Its tokens from any issuer get 401, unless they are [issued](../docs/security.md#tokens) after the command. An `iat` over 5 s ahead counts as absent |
+
+While a shard is down, `suspend` times out, and then stores a *provisional* suspension on the nodes that answer. The others learn it within about 10 s of their return. `resume` ends it.
+
+`skyway config token-issuers` replaces the [outside issuers](../docs/security.md#outside-issuers), and nodes then ignore their `token-issuers.json`.
+A change of an entry with `jwks_url` ends its tokens' open requests and feeds with `unavailable`.
+
+It is excluded by `target_inactive` unless `base_version` is the latest, which `GET /v1/configuration` returns. Listings, feeds and counts omit
+changes by default, but the digest covers them.

@@ -82,3 +82,19 @@ appending 6%, releases 5%. Not tried: deferring the id lookups of arriving attem
 table of tiles, and huge pages for the arena.
 
 [executor-cost.md](executor-cost.md) continues from here, with a benchmark that has a node's conditions.
+
+## Details as built
+
+These rules and values of release 0.4.0 are too detailed for the [manual](../README.md#documentation).
+
+A *bucket* covers 49 cells or 32 corridors, four layers and 16 slots. It has the plans' entries and sums of their units, so the guard
+rarely reads an entry. Buckets live in `long[]` arrays, which the garbage collector neither traces nor copies. Constraints are intervals, so their cost does not
+depend on their length. Slots are evicted about 70 minutes after they end, except for the lower plans in the tiles of a deferred attempt. A replaced plan stays for 5 s, so that a
+read can use a position that old. Above a deferred attempt it stays for 5 minutes, or while a waiting attempt still counts it.
+
+These are CPU times of the engine's thread on a **shared** virtual machine with 32 AMD EPYC threads, and vary by tens of percent.
+
+| plan | time | index |
+|---|---|---|
+| a plan of `bookings` or `dense-conflicts`, likewise | 8 to 11 µs | |
+| a recurring booking of 10,000 triples | 0.4 to 0.6 ms | 210 KB |

@@ -53,3 +53,20 @@ npm would make every build need Node.js. So the outlines and cities come from tw
 | Verdict, mean and p99 | From a node's receipt of a plan to its answer with the verdict. It omits the client's network, and plans answered with 202. The p99 is the upper bound of a histogram bucket. |
 | Floor | The shortest recent round trip from a node to its nearest majority. An acknowledgement needs that and one disk sync, so it cannot be faster. The cluster's floor is weighted by each node's verdicts. |
 | Lag | The age, by the node's clock, of the position through which it has decided every plan |
+
+## Details as built
+
+These rules and values of release 0.4.0 are too detailed for the [manual](../README.md#documentation).
+
+| Page | Shows |
+|---|---|
+| Cluster | Each node's state, lag, rate and latency over the last 6 s. Latency omits the client's network, and the *floor* is the round trip to the nearest majority. |
+
+*Now* is the cluster's time. After a failure or a reload, press **Close the area** again: equal inputs leave one closure, whose minutes count from the last press.
+If a [restore](../docs/maintenance.md#restore) may have lost what you filed, the console says so and asks for a reload.
+
+The map has no streets, and draws about 25 km across. Its overview samples the newest 1,000 plans, and shows no closures. A partial search covers the newest
+5,000 plans, and **Recently reviewed** as many quarantined ones. A closure lists the flights among its first 1,000 active plans.
+
+The console is plain ES modules in `node/server/src/main/resources/console/`, and builds all markup from text nodes. `npx @biomejs/biome check --write` lints it,
+and the `Console*Test` classes drive it if `chromium` and `chromedriver` are installed. It ships these parts:

@@ -42,3 +42,14 @@ of 21 ms against 9 ms for a plain one, on a busy machine.
 A command took 1.4 to 2.2 s where its call takes 5 ms. Building picocli's model only for the named subcommand saved 0.1 to 0.2 s in four alternating
 pairs. The rest is spread over class loading, TLS and Jackson. An AOT cache for commands, and C1 with the serial collector, gave no gain in elapsed
 time above that machine's noise in three runs each, so neither is used.
+
+## Details as built
+
+These rules and values of release 0.4.0 are too detailed for the [manual](../README.md#documentation).
+
+`submit` reads up to 256 MiB, and checks the form of every plan before it sends the first. Each plan gets its own verdict. After exit code 4, submit the file again.
+With `--max-delay-s`, it sends [batches](../docs/flights.md#scheduling-a-hub) of `--concurrency` flights.
+
+`--preempt` replaces a minimal set of flights, preferring the newest, in the emergency plan itself. So they are withdrawn only if it is
+admitted. It never replaces a constraint, another emergency or a flight that has started. The emergency is first saved without targets, as an excluded plan
+that records the choice. A run after exit code 4 completes that choice, so the emergency is booked once.

@@ -75,3 +75,16 @@ Two runs of three secure regions on three shared cores, each with 33,000 mixed o
 | MTU lowered to 1,300 | verdicts of up to 1.5 s for about 5 s, and a median 15 ms higher for 10 s more; [fixed](saturated-links.md) |
 | 58,765 repeated, altered and truncated datagrams | no node exited |
 | 3% loss in bursts and 5% reordering, with kills, pauses, an empty disk and a restart of all | all nodes recovered |
+
+## Details as built
+
+These rules and values of release 0.4.0 are too detailed for the [manual](../README.md#documentation).
+
+| concern | mechanism |
+|---|---|
+| loss | For up to 30 s after a loss on any link of a node, its frames have repair packets: linear combinations of recent packets, from which the receiver computes lost ones. Their number follows the link's rate and run length of losses. The rest is retransmitted. |
+| rate | A link is *congested* while it delivers less than it is given, or its path's queue grows beyond 20 ms. It is then paced at its measured capacity, and repair packets get only the unused rate. For 20 s afterwards its rate stays within twice that capacity. |
+| security | Each direction has AES-GCM keys exported from the link's mutual TLS connection, a replay window, and a new key for every 2²³ datagrams. |
+| fallback | Probes select datagrams of 1,452, 1,352 or 1,200 bytes. Until one returns, and after a stall of 200 ms and two round trips, the same packets use the TCP connection. |
+
+A link ends with its connection, and only a refused TCP connection shows that a process has stopped. Snapshots and large fetches have their own connection, which uses BBR, and slows down when the path's queue exceeds 3 ms.

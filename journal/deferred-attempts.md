@@ -72,3 +72,11 @@ These are first attempts of the operations that touch only the other shards, wit
 ## Limits
 
 - Digests were compared only up to `through`. They now [cover ranges above it](bug-digests-stop-during-outage.md).
+
+## Details as built
+
+These rules and values of release 0.4.0 are too detailed for the [manual](../README.md#documentation).
+
+A committed attempt that stays undecided for 0.5 to 1 s after all partitions of its node have indexed it, as when another shard has no majority, is *deferred*: the store keeps its log entry,
+and higher plans are applied. The state's digest, backups and the listings that it can change end below it. Only the plans that depend on it wait. Once those take 32 MiB in a
+partition, further ones get 429. If plans across partitions fill that memory, every shard refuses such ordinary flights into this one, and from 64 MiB all such plans. At 128 MiB, the shard refuses all plans. An operator whose large plans fill another 32 MiB with their buckets can add no such flight.

@@ -115,3 +115,15 @@ Three nodes and the generator on three cores, at 27,000/s for 6 s, were normal 1
 - A surge in one small area, or a failover during a general overload, looks like early retries, and its refusals are delayed.
 - A flight that was booked to begin now counts as in the air, whatever it is amended to.
 - A surge in a node's first 3 s of load is queued for 2.5 s. One operator's lasting excess is refused at arrival, but its accepted requests wait about 7 s.
+
+## Details as built
+
+These rules and values of release 0.4.0 are too detailed for the [manual](../README.md#documentation).
+
+Requests above a rate wait in a fair queue by operator, so a backlog drains without refusals. The node is *overloaded* once its rate has held requests back for 2.5 s, or 150 ms in a surge. They then get 429 within 50 ms, or 503 if most regions are not
+overloaded. Only an attempt that appears to be a retry before `Retry-After`, from any region, waits up to 8 s for its refusal. The time in the node's sockets is not limited.
+
+Closures, withdrawals, emergencies, amendments in the air and clearances get 16 times the share of other requests. An amendment whose targets turn out to be on the ground is charged in full.
+
+A costly plan delays its operator's later requests by up to 0.25 s, also under a request quota, except the authority's. It delays other operators for longer only
+while the measured queueing delay is above its target.

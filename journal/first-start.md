@@ -29,3 +29,15 @@ It must serve there, so it serves here. A deployment that deletes `first_start_d
 **An empty log directory.** A `state` without an identity file was set aside as `corrupt-1`, which is lost data. The mount point of a separate log disk thus barred the first start. Only a `state` with a file is now set aside.
 
 **Tests.** `RecoveryCommandsTest` (volumes, the mount point, a missing deadline), `WitnessTest` (the deadline and wrong clocks), `StartMarkersTest` and `test_second_history.py`.
+
+## Details as built
+
+These rules and values of release 0.4.0 are too detailed for the [manual](../README.md#documentation).
+
+| path | proof |
+|---|---|
+| automatic | All nodes of all shards answer without a promise or lost data. The median clock precedes `first_start_deadline`, one hour after `init` or `restore`. Each machine can keep a marker on a disk, or booted before that command. |
+| `cluster bootstrap` | The operator's statement. A node refuses it if it or an answering peer has a promise or lost data, and in every generation but the first. |
+| `layout change` | The command stores the incarnations of the first answering majority, and makes the statement only to them, or to all n members if none has a promise. A latest read, after that of the incarnations, must show no handover. |
+
+Members offer their layouts to absent members, and a starting node waits for that while an unknown generation connects.

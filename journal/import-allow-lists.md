@@ -51,3 +51,39 @@ Thread CPU time on a shared, busy machine, as the range of three runs after one 
 | Ring of 2,500 vertices, refused at 1,000 crossings | `CoordinateConverter` | 27 to 51 |
 | GPX of 1,000; 10,000; 100,000 points | `Importer` | 42 to 73; 271 to 683; 2,328 to 2,951 |
 | 500; 5,000 zones | `Importer` | 221 to 234; 2,061 to 2,284 |
+
+## Details as built
+
+These rules and values of release 0.4.0 are too detailed for the [manual](../README.md#documentation).
+
+`--reference` labels every plan. Without it a plan has its feature's name, and an unnamed flight also a checksum of its geometry.
+A repeated name, or a flight that would merge with an earlier one, becomes `#2 NAME`. To fly one file with several aircraft, give each its own reference.
+
+| Format | Becomes | Notes |
+|---|---|---|
+| GeoJSON lines | Flights | A third coordinate is above the WGS84 ellipsoid, unless all are 0. Properties: `name`, `start_time`, `end_time` |
+| GeoJSON polygons | Closures of all layers | For heights use ED-318's attributes, or `lower_limit_altitude`, `_unit` and `_alt_ref` and their `upper_` forms; `lower_limit` and `upper_limit` are ignored |
+| KML, KMZ | Flights | Polygons are read only with `--polygons`. Links are followed only within the archive |
+| GPX | Flights | Pass `--ground-elevation-m` if `ele` is the aircraft's, or `--altitude-m` if it is the terrain's. With `--polygons closure` a track is an outline, whatever its `ele` |
+| QGroundControl, Mission Planner | A flight | It must end with a landing or a return. A file that names no airframe is covered for all; `--airframe rotorcraft` reserves much less |
+| DJI WPML | A flight | `finishAction` must be `goHome` or `autoLand`. Without `takeOffRefPoint` it needs `--take-off-point` |
+| Litchi CSV | A flight | It needs `--take-off-point`, and must finish with a landing or a return home. Both are covered, unless `--finish-action` names one |
+| ASTM F3548 | Flights or closures | A `constraint` envelope, `type` or `geozone` marks a closure. Each array of volumes, or of elements with an `ordinal`, is one flight. A line inside its cells is skipped |
+| ED-269, ED-318 | Closures | `NO_RESTRICTION` and `USPACE` zones are skipped. A daylight or blank schedule is closed day and night. One that starts at 24:00 is closed from both midnights of its day |
+| FAA flight restrictions (XNOTAM) | A closure for each notice | Daily times are closed day and night. A limit above sea level is unbounded without `--ground-elevation-m` |
+| FAA UAS facility maps (GeoJSON) | A closure for each airport | It closes the layers that reach above `CEILING`. A lower flight still needs the FAA's authorization |
+
+In a file with closures, or with `--polygons closure`, every geometry is closed or reported. The `--area` option of other commands reads the same
+files, whatever their heights, times and restrictions.
+
+| Geometry | `import` | `--area` |
+|---|---|---|
+| Invalid polygon | Every ring is closed, except holes that lie inside the first. A ring may reach a hole of up to 80% of its area by a cut line | The same |
+| Line that ends within a tenth of its length from its start | A flight with `--altitude-m` or `--speed-mps`. Otherwise closed, or `NOT CLOSED` if it has heights | Its interior |
+| Other line | A flight, or `NOT CLOSED` if it is no valid one. With `--polygons closure`, a flight needs `--altitude-m` or `--speed-mps` | Refused |
+| Point with an attribute such as `radius` or `buffer`, or a number under an unknown name | `NOT CLOSED`: use a polygon or ED-318's `extent` | Refused |
+| Other point | Skipped as a label inside an area or on a route. Elsewhere `NOT CLOSED` | Its cell |
+
+| Item | Limit |
+|---|---|
+| Closure | 10,000 [index entries](../docs/api.md#limits), and 50,000 listed cells and parents, for each plan. The rest goes to further ones, labelled `NAME (1/3)` and so on |

@@ -53,3 +53,20 @@ overloaded nodes that refused 1,496 plans.
 Replaying 10,000 plans of the feed took 696 ms over gRPC and 44 ms over HTTP. The cause was the benchmark's blocking stub, which requests one message
 at a time. With all requested at once it takes 44 ms too, so the API's manual says so. The next gap is a sequential client's 2.3 ms for any
 read, which is two intervals of the API's batched poll. That interval saves CPU in the rush, so it stays.
+
+## Details as built
+
+These rules and values of release 0.4.0 are too detailed for the [manual](../README.md#documentation).
+
+The cluster must have the workload's airspace, which depends only on the profile and the seed. Earlier plans still hold their
+airspace, so give a second run a new cluster, or `--run` and `--offset-hours`.
+
+The load is open loop. Latency runs from an operation's intended send time, or its targets' acknowledgement if that is later, to its verdict. An operation
+without an answer counts as infinitely slow. After 503, 504 or no answer a request goes to the next region; a 429 is final.
+A request that a node [steers](../docs/scaling.md#busy-and-slow-nodes) to another region first waits for the reference round trip. `--routing` selects clients that ignore the steering, or a load balancer.
+The report's *floor* holds only for the reference network, and a large *send lateness* means that the generator lacked CPU.
+
+For several generators, give each its `--part` and the same `--start-at`. `bench report` merges their summaries exactly.
+
+For millions of plans, raise `-Xmx`. For tens of millions, stop the nodes, run `bench export-listing` for each shard, and give each machine all listings and one
+`--part`. Compare the digest that it prints with `/v1/state`.

@@ -56,3 +56,21 @@ plans for 250 ms. The reserve covers such gaps. [The soak](scaling.md#thirty-day
 
 The promise check found that a restarted peer admitted reservations for up to a second, until the full node repeated its level. The level is now repeated every
 100 ms, which is less than a recovery between regions takes.
+
+## Details as built
+
+These rules and values of release 0.4.0 are too detailed for the [manual](../README.md#documentation).
+
+Every node indexes its shard's *live* plans, whose last window ended less than about 70 minutes ago. The index's limit is 80% of
+the maximum heap less 512 MiB, at most 29 GiB. When any serving node reaches it, its whole shard refuses plans as with full disks, and names that node.
+A sixteenth above the limit, it refuses all plans but those that free space.
+Large plans count while they are in flight, so a burst of them can get 429 earlier. Give all nodes the same heap, and raise `-Xmx` or [add shards](../docs/maintenance.md#change-the-layout) before the index passes 80% of the limit.
+
+A flight of the [rush](../docs/benchmarking.md#workloads) takes 425 bytes, or 300 to 350 from about 10 million on, in each partition that it crosses. `skyway_index_bytes` divided by `skyway_live_plans` gives
+your figure. The process needs about 1 GiB beside its heap, and each partition loads 300,000 to 700,000 plans a second at a start.
+
+| Machine | `-Xmx` | Live plans |
+|---|---|---|
+| 32 GiB | default; `28g` | 48; 62 million |
+
+Two million plans a day, all booked 30 days ahead, barely fit 32 GiB, so use two shards for them.

@@ -41,3 +41,15 @@ region. `SkywayShardDown` starts from Prometheus's own `up` series, because a de
 
 Keeping the old public key is not enough: a token of the new key fails on nodes that lack the new file. So the key set always holds the next key
 too, and a rotation switches to a key that every node already trusts. Revocation is a separate step.
+
+## Details as built
+
+These rules and values of release 0.4.0 are too detailed for the [manual](../README.md#documentation).
+
+| Failure | What happens | What to do |
+|---|---|---|
+| A write fails, the log stalls for 30 s, or a thread or checkpoint for 120 s | The node exits. A stall fails the health check after 3 s, or a checkpoint after 15 s. | Repair the disk, or report the log. |
+
+A store [grows](../docs/operations.md#disk-space) until you [archive](../docs/maintenance.md#archive) old plans. Each node keeps a reserve of 1 GiB plus the size of its stores' indexes.
+When no majority of a shard has its reserve, new reservations get 429. Reads, repeated plans, cancellations, constraints and emergency flights
+continue. At 256 MiB less, every new plan gets 429, except an archive change and the switch or abort of a layout change. Enlarging the file system ends the refusals without a restart.

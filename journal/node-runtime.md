@@ -69,3 +69,24 @@ Nodes have since moved to G1 with a small young generation; see [rush-tuning](ru
 
 Each state has one owning thread. Threads exchange the sealed messages of `replica.message` through queues, which admission
 bounds only indirectly.
+
+## Details as built
+
+These rules and values of release 0.4.0 are too detailed for the [manual](../README.md#documentation).
+
+- `bin/train` writes an AOT cache, which shortens the warm-up. Repeat it when the JDK or the JARs' modification times change, with the node's `JAVA_OPTS` if
+  the heap is above 32 GB. A checkout trains at each build, unless `SKYWAY_SKIP_TRAINING=1`.
+
+The maximum heap is 70% of the machine's memory, at most 30 GB, and sets [how many live plans fit](../docs/operations.md#memory). Set `-Xmx` when
+nodes share a machine. The young generation takes up to 1 GiB. A first start touches up to 2,600 MiB of heap, and the heap never shrinks.
+The files in `bin/jvm/` explain each JVM option.
+
+A node has four deciding threads, or one on up to two processors, and an API thread for every two processors, up to four; `--deciding-threads` and
+`-Dskyway.api.threads` set other limits. At low load, the API's event loops share threads.
+
+Uncompiled code would delay every region, so a starting node first *warms up* on synthetic traffic inside its own process. That takes up to 90 s at a
+cluster's first start, and 7 s on a restart. The API ports open afterwards or, if the node rejoins, once it serves or has spent 20 s catching up.
+
+On SIGTERM a node refuses new requests, waits up to 15 s to answer the others, hands its stream to a peer, and exits within 28 s.
+
+A node logs JSON lines to standard error: each change of its condition, and at most once a second a `slow request` of 500 ms or more, with its waits.

@@ -41,3 +41,14 @@ A position is one 64-bit integer: microseconds and the node's index. The incarna
 stamps above every horizon in its log. The exception is a stamp *above* a horizon: two incarnations could stamp the
 same plan just above the same bound, while only the first attempt's part had reached another shard. Future stamps
 therefore use the microseconds congruent to the incarnation modulo 8.
+
+## Details as built
+
+These rules and values of release 0.4.0 are too detailed for the [manual](../README.md#documentation).
+
+Threads exchange messages through queues. One thread runs all partitions, and another joins while work has waited for 0.4 to 2 ms. The protocol thread never waits for a partition, so a costly
+plan cannot delay a watermark. Checkpoints and catch-up have their own threads. A full queue to a peer drops messages, and the protocols send them again.
+In a node that falls behind, votes between its partitions overtake the backlog, and no timer acts on a plan that waits only for CPU time.
+
+A partition or reader thread that fails or stalls ends the node, so requests run there in bounded steps. Checks of many or large targets get a quarter of a
+thread, in turns by operator, and 429 after 4 s of waiting. An exception in a read-only check fails only its request, with 503.

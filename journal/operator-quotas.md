@@ -41,3 +41,14 @@ It now counts buckets and tiles, and `RequestCostTest` holds these shapes within
 - Five plans can still close one cell for 30 days, and small plans are limited only by memory and admission.
 - A thinly booked entry takes about 2.5 times the memory of an entry of the rush, but counts the same.
 - A cancellation is not charged for the size of its targets.
+
+## Details as built
+
+These rules and values of release 0.4.0 are too detailed for the [manual](../README.md#documentation).
+
+An operator above a quota gets 429, except for cancellations, emergency flights and amendments that add nothing.
+
+| Default quota | Limit |
+|---|---|
+| Memory | Three times the node's free memory, and at least a sixteenth of its limit, divided among its partitions |
+| Airspace in one zone | A tenth of its default capacity over 30 days. Only plans above 1,000 unit-triples count |

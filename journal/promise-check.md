@@ -451,3 +451,15 @@ every later run, each without a second cluster, so starvation is the likely caus
 | `edges.py DIRECTORY`: limits and refusals; needs curl and grpcurl | 2 |
 | `memory.py DIRECTORY`: fills one node's heap | 2 |
 | `regressions.py DIRECTORY --group shard --backlog-plans 260000` | 3 |
+
+## Commands of the usual checks
+
+```sh
+cd lab/promise-check; OLD=/path/to/skyway-0.1.0/bin/skyway; OPTIONS="--regions 3 --secure --http2 --rate 150"
+python3 record.py /tmp/two $OPTIONS --shards 2 --upgrade-from $OLD --upgrade-signal SIGKILL --scenario terminate_minority partition_minority kill_majority
+python3 record.py /tmp/one $OPTIONS --seed 3 --changes --scenario terminate_minority partition_minority corrupt_store
+python3 check.py /tmp/two/history.jsonl; python3 check.py /tmp/one/history.jsonl
+python3 salvage.py 11                                       # disk losses and a salvage for each seed
+python3 plant_errors.py /tmp/one/history.jsonl &            # the checker must report each one
+python3 regressions.py /tmp/regressions --backup-by $OLD    # archiving and the faults of 0.1.0; needs Debian's libfaketime
+```

@@ -85,3 +85,31 @@ whichever process stops answering leaves the other running, with no agreement be
 nonce, or at its fourth if it was voting at the first. So a replacement wins, because the peers' addresses usually lead to it. One conflict
 is not enough: an ended process can leave higher incarnations that only some peers know. A supervisor that restarts the loser makes the two
 alternate at the pace of its restarts, each time with the error in the log.
+
+## Details as built
+
+These rules and values of release 0.4.0 are too detailed for the [manual](../README.md#documentation).
+
+| quorum | the member has caught up with (its own disk counts as an answer) |
+|---|---|
+| resumed | 2 s after it has resumed: every reachable peer, and m voting or resumed members, of which one votes; each other member is absent for all of them, or has a proxy. Or every reachable peer, and m members that were only paused |
+
+Without a quorum it [waits](../docs/operations.md#recovery), and after 3 s reaches missing peers through a third member.
+
+| term | rule |
+|---|---|
+| resumption | Before a voter reports a sync, it writes its incarnation and log position to a *restart record*, which a reboot erases. A process whose log matches it takes the incarnation plus one, so whatever superseded its predecessor supersedes it too. So does a process after a pause of 10 s. |
+| absence | A majority has had no frame from the peer for 30 s. It ends with the peer's next frame. |
+| suspension | A majority has had no frame from the peer for 1 s, and the peer has left or refuses connections, or any member is leaving. Its incarnation is raised, so it must recover. |
+| proxy | The holder has caught up with m voters that synced the suspension and report no fence or limit, so it has all that the suspended peer's votes committed. It ends with either incarnation, but a paused holder only withholds it until it votes again. On SIGTERM a node waits up to 2 s for its peers' proxies. |
+| attestation | The operator states that a witness's disk is not old, and that the missing members and its earlier machine are stopped. It names one incarnation. It counts once that process has run for 10 s, so a paused earlier process has stopped voting, and no restarted member can recover from it. |
+| origin | The position of a restore. Members with a lower store fetch a snapshot before they vote. |
+
+Two processes under one name keep raising their incarnations, until the one that voted first exits. Peers refuse the earlier process of a [moved node](../docs/maintenance.md#move-a-node). A node also exits if an earlier release forced a recovery without its disk.
+
+| Situation | What to do |
+|---|---|
+| A minority has been silent for 30 s, and other nodes were killed without a reboot | Start them. They rejoin if one node still votes. A pause of 10 s ends its vote until another voter or a paused majority answers. |
+| A minority is down, and another node must restart | Stop it with SIGTERM, and start it. It rejoins, also after a reboot or with a new disk. |
+| A minority is silent, crashed nodes have lost their disks, and fewer than six have data | Bring a missing node back. Otherwise proceed as for a majority of erased disks. |
+| A suspended region returns to a side of fewer than six voters | It cannot complete that side's majority. Bring another region back, or stop the others and run `skyway cluster attest`. |

@@ -62,3 +62,28 @@ Each bug was planted alone. The random column is failing seeds of 100, for 3 and
 | lead with a stale log | yes | 33, 36 |
 
 Random schedules rarely reach the three subtlest cases, so those rest on the scripted tests.
+
+## Details as built
+
+These rules and values of release 0.4.0 are too detailed for the [manual](../README.md#documentation).
+
+| entry | appended by | meaning |
+|---|---|---|
+| payload | the owner | a position and opaque bytes |
+| horizon | the owner, every 100 ms, 800 ms ahead | later ballots stamp above it; carries the current watermark |
+| seal | a surrogate or a leaving owner, every 50 ms, 550 ms ahead | a horizon whose ballot appends no more payloads, so it is a watermark once committed |
+
+Hence every log with a tail of at least (b, i) holds it, and the accept rule never removes it. Entries accepted under a higher
+promise are not votes, so the accept rule need not look at the promise.
+
+- An entry that a member has seen and then truncated stays undecided, because another log may still commit it. It is discarded
+  when its index commits with another ballot, or when an entry of a higher ballot commits before its index.
+- A member that holds such an entry passes no watermark on, as its log no longer shows all that the watermark rests on.
+- When the first entry of a ballot commits, the watermark jumps to the highest position that the ballot inherited. A watermark
+  can therefore lie up to 800 ms, plus the owner's lead, in the future.
+
+All streams share one write-ahead log. An entry that the store covers stays for 8 s (5 minutes if a reachable peer lacks it), or until its stream holds 32 MiB. A member that is
+further behind needs a snapshot, and reports no watermark or horizon until its store has the missing entries. It fetches no committed entry that its store covers.
+While it waits for a snapshot that a reachable peer has, it takes no entries beyond 64 MiB of logs, and fetches them afterwards.
+
+A payload has up to 4 MiB, and a frame 8 MiB. Appends stop at 16 MiB uncommitted, 32 MiB unsynced or 128 MiB unapplied.

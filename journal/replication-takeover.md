@@ -62,3 +62,11 @@ marks the two peers that usually complete its majority, and only they vote early
 | owner returns | It takes its stream back once a majority has found it live for 250 ms. |
 | minority side | Appends stop 400 ms after the last echo from a majority was due, in one-way partitions too. |
 | planned shutdown | The owner seals its stream, and the peers suspect it at once. |
+
+## Details as built
+
+These rules and values of release 0.4.0 are too detailed for the [manual](../README.md#documentation).
+
+A member fetches missing entries from its nearest peer, and a peer relays a stream past a broken link. A stream whose watermark is about 100 ms late is
+*suspected*, and one that its owner seals is suspected at once. While the fastest majority syncs slowly, a live leader and an election get that much longer, and a node accepts plans for that much longer. Reads become stale as usual. A member that sees a majority of suspicions becomes a candidate, and the one nearest to a majority
+becomes the stream's *surrogate*. The owner takes its stream back once a majority has found it live for 250 ms. On a minority side, appends stop after 400 ms, or 1 s if the links were congested.

@@ -90,3 +90,22 @@ every 50: the slowest append took 0.7 ms, and at most 57 plans were not durable.
 An incremental backup, an archive file and the full backup of a pruned cluster differ only in their base. The digest is a sum, so a link is checked by its start
 position and digest, with no ids of clusters or files. An archive file stores each plan's replacement, because the cancellation of an archived flight is often
 not archived yet, and `--held` would be wrong without it.
+
+## Details as built
+
+These rules and values of release 0.4.0 are too detailed for the [manual](../README.md#documentation).
+
+With the scopes `read` and `configuration`, this writes the old plans to a file and verifies it. Only then does every node remove them.
+**The file is then the only copy,** so put it on replicated storage. It is not encrypted. After a failure, run the command again with the same directory; it then needs space for a second copy of the file.
+`skyway inquiry` and `skyway verify` read it with `--archive`.
+
+The archive ends before the first plan that was filed, or whose flight ended, after the cutoff, so a booking can hold it back by 30 days. The cluster
+keeps constraints that last beyond the cutoff, changes of the configuration, and the plans that replace those. Archiving is refused during a layout change, and
+aborts one that starts at the same moment.
+
+Counts and digests still cover the whole history. A removed plan leaves a *stub* with its verdict, which a resend gets. Any other request that needs the plan, such as a read by id, gets 410.
+A plan that 0.2.0 removed has no stub, so it gets 410 when resent and 404 by id, until you restore from the archive directory together with a full backup.
+A listing by `reference` or with `retained=true`, and the quarantine queue, return the remaining plans and `archived_through`.
+
+Space is freed by punching holes, which ext4, XFS, Btrfs and ZFS support, so keep files sparse when you copy them. A node that has been down since before the last
+archived plan exits once, moves its stores to `before-archive-N`, keeps its log, and copies the plans from its peers.

@@ -89,3 +89,22 @@ One store of synthetic flights with 21 cells, 2 million a day and booked up to a
 | 5 million, about 1.1 million of them live | 1.1 GB | 29, 30 and 41 s | 29 to 35 s |
 
 The large one also fits a heap of 1,200 MiB. In an earlier run of 22 s, the repair took 10 s and the passes over the store 11 s. The restore of that store took 42 CPU seconds, so it is the longer step.
+
+## Details as built
+
+These rules and values of release 0.4.0 are too detailed for the [manual](../README.md#documentation).
+
+4. [Restore](../docs/maintenance.md#restore) `salvaged.backup`. With `--adopt DATA`, it moves the surviving stores and writes only what they lack. That needs the stores of one node of each shard; on other machines,
+   repeat it with a copy of the new cluster directory as `--output`, or start the nodes empty. Replace the old cluster directory on every machine that is not `--unreachable`, and only then start the successor. An old node that finds it at a peer's address exits, and never starts again.
+
+| field | meaning |
+|---|---|
+| `cut` | No plan at or below this position is missing. A session above it gets `history_lost`. |
+| `partitions` | A plan is missing without a report only if none of its partitions is `complete`, and it lies above their `known_through`. |
+| `in_doubt` | Plans of which a client may have seen any verdict. They are not kept; resend those without `replaced_by`. A plan of only freezes is filed again if it is `committed`. |
+| `withdrawals` | Plans that no longer fit, because a plan that made room is lost, or of which a later version is kept. Started flights keep their airspace first, and then constraints. A flight that has not started is cancelled; another plan is replaced by the `remainder` that fits. Tell their owners. |
+| `replaced_plans` | Missing plans of which a later version is kept. The last 10,000 get 400 if resent; cancel what they replaced. |
+| `possibly_replaced` | By operator, the active plans that a missing plan may have amended or cancelled. Their owners cancel those that they gave up. |
+| `damaged_files` | What could not be read, and logs that cannot prove their end, such as most of 0.3.0. Those make no partition `complete`. |
+
+The command refuses inputs with different histories, and names them, so that you can omit one. It needs disk space for a backup, and about 1 KB of heap for each [live plan](../docs/operations.md#memory) of the whole cluster.

@@ -89,3 +89,24 @@ A tester (a model) ran three secure regions, with every answer checked by the ou
 | the same without the pause, but with UDP blocked | hardly any verdict for 2 s, then about 80%, and normal 4 s after the cap |
 
 The open case was not traced. `AppendBudget` counts the unsent entries of a link from the moment its peer votes, and a push can start 2,048 entries behind, which takes about 2 s there.
+
+## Details as built
+
+These rules and values of release 0.4.0 are too detailed for the [manual](../README.md#documentation).
+
+| backlog | rule |
+|---|---|
+| 200 ms | Its appends wait. Both rules ignore links with less than a quarter of the majority's capacity. |
+
+While a link delays a peer that still sends packets, its echoes and watermarks may be 600 ms later, and it gets no watermark lead. The recipient prefers other peers as relays and for fetches.
+
+The backlog also drives [overload control](../docs/architecture.md#overload-control). Messages between shards have no window.
+
+A node sends each of its plans to every other region, at about 280 bytes for a plan of the [rush](../docs/benchmarking.md#workloads). Reports add 0.3 Mbit/s to each link at a flush interval of 10 ms, and more at a shorter one.
+
+| traffic among twelve regions | 3,000 operations/s | 40,000 operations/s, calculated |
+|---|---|---|
+| into each node | 9 Mbit/s | 80 Mbit/s |
+| on each link from a region that takes a quarter of the plans | 2 Mbit/s | 20 Mbit/s |
+
+Provide twice that: while links lose packets, [repair packets](../docs/protocol.md#links) add a third to the busiest ones, and up to 10 Mbit/s each if the losses come in bursts.

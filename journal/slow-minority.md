@@ -120,3 +120,17 @@ The earlier release, on quieter machines and with `bench run`, gave these p99 / 
 Each member requests a lead from a peer whose frames were later than a commit takes, beyond the lateness of the median link, several times in
 the last 12 s, also while it recovered. One stall causes a lead, for 3 s, only if it is long enough for a fence. Lateness that most links share causes none. A member that half of its peers ask takes the highest request, at
 most 500 ms. It forwards its own plans to a peer's stream when that gives the earlier verdict.
+
+## Details as built
+
+These rules and values of release 0.4.0 are too detailed for the [manual](../README.md#documentation).
+
+| rule | condition |
+|---|---|
+| release | It drops the fence when a horizon of b commits more than 300 ms above that position. It drops fence and limit when an entry of a later ballot commits. |
+| inherit | A recovering member adopts the latest fence and the lowest limit of its disk and of every report, and syncs them before it votes. An inherited fence withholds all its votes in b. Neither counts among the m. |
+| resume | Every member suspects a ballot that has a limit, or fewer than m reachable voters without a fence. |
+
+An owner that resumes may still append below the closed watermark. No member reports such a payload to its listener, and a member
+stops if one commits. A false fence only removes one voter for a while. A plan that conflicts with an uncommitted entry of the closed
+stream still waits for the election, and so does `through`.

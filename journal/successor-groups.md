@@ -81,3 +81,34 @@ I suspect cold code: a node of a single shard has never forwarded a request, and
 override it. That is the report on which nodes delete the predecessor. The simulator has its own service, and could not show it. The method is now abstract.
 
 Not run under this load: a merge, a region's removal and new corridors, which `LayoutChangeClusterTest` covers at 100/s; and archiving, which needs plans that are a day old.
+
+## Details as built
+
+These rules and values of release 0.4.0 are too detailed for the [manual](../README.md#documentation).
+
+A group's members never change. Other regions, shards or corridors need a new *generation*: a whole cluster with its own id, groups, logs and
+stores. A machine in both generations runs a replica of each, and is a *gateway*. No quorum spans two generations.
+
+| rule | condition |
+|---|---|
+| copy | Each successor node reads the predecessor's decided plans from a gateway in its region, and keeps those that touch its partitions. Without a gateway it copies from its own group, and after 1 s without progress from any node of the predecessor. A successor has no automatic first start, and takes the predecessor's position clock, which follows its own in turn. A member is ready only while f + 1 wall clocks bound its service time from each side, within 5 s. |
+| announce | A configuration change at position A names both generations. An abandonment or an archive closes it. |
+| hand over | A second change is stamped at a position P > A + 5.5 s. The first that is admitted ends the predecessor at S = P + 1 s, unless an earlier change has *abandoned* that successor. |
+| end | From the moment it sees such an attempt, a partition holds its watermarks at S, until the attempt fails. It acts on the commit of an entry at p only when no possible S is below p. That needs all streams closed through p − 6.5 s, or p − 1 s after an announcement. |
+| start | The successor learns S from the copied plans, and stamps only above it. A partition uses no watermark until it has copied through S. |
+| reroute | The predecessor refuses reads above S, and the plans without a verdict once it has decided through S. The node repeats both in the successor. A member that has seen a handover reports a position above S to latest reads. |
+| delete | A member whose stores are synced 2 s beyond S makes S its group's origin, so nobody recovers from it with less. The predecessor stops once m voters of every new group have done so. A node that stays deletes its data only when it has done so too, and one that leaves only if a peer reports the successor's history. |
+
+A successor's member that has never voted has forgotten nothing, but a copy of a disk from before its first vote looks the same. An *unused* disk therefore counts as empty until it is attested.
+Beside at least one witness, it then counts as a witness with an empty log. There are two proofs that a disk is unused:
+
+- The command marks the members that may found the group, before it starts any.
+- The data directory is older than the layout, and has never held a replica of it. It records its log's position after its first recovery, and the layout records a position
+  that all shards had decided before it was planned. A directory that recovered later has at least that position.
+
+3. Each node records the layout below `nodes/NAME/` in its cluster directory. If that is read-only and the regions have at least doubled since `init`,
+   the command waits until you have copied `layout.json` into it. Nodes that leave close their API, unless their group waits or no node that stays is running. One replicated change then switches all regions at one position. At that rate, verdicts took up to 1.1 s
+   for five seconds after a split.
+
+`layout change --rebalance` fits the shard map to the last 24 hours of traffic, or to `--traffic-minutes`, as a new shard count does. Each node samples the plans that it receives.
+Nodes with fewer processors, or over 1.3 times as slow as the median in the last minute (unless they have just started), get less work. `--dry-run` prints the modelled gain.

@@ -52,3 +52,12 @@ A comparison of the rush without TLS, with `--systems skyway --repetitions 1 --s
 | 40,000 | 74, 97; 12.5 cores | overloaded: 142,155 operations without an answer; 22.0 cores |
 
 That default, no TLS and HTTP/1.1, was not what anybody deploys. Skyway now runs with TLS, tokens and HTTP/2. Ratis still has none of them.
+
+## Details as built
+
+These rules and values of release 0.4.0 are too detailed for the [manual](../README.md#documentation).
+
+`bench compare` starts twelve new nodes of each system in turn, at each rate, and draws latency against rate. It needs an idle machine and an unprivileged user.
+Skyway runs with TLS, tokens and HTTP/2. The baseline is Skyway's engine and store behind one Apache Ratis log with fsync and twelve voters, over HTTP/1.1
+without TLS. Its leader is in the best region and appends a batch every 4 ms, and its reads are local. On separate machines, run `bench ratis-node` on each
+host of an insecure cluster with the twelve reference regions and gRPC ports, and send with `bench run --timeout-ms 0`.

@@ -63,3 +63,13 @@ In three rounds of three concurrent syncs, each with 60 other zones renamed and 
 
 A feed finds the flights under each closure that a plan replaces, and omits those that the plan still covers. For replays, a plan that replaces a closure gets the index term of closures.
 Plans that an earlier release stored lack it. The event is never sent early, because a late reopening endangers nobody.
+
+## Details as built
+
+These rules and values of release 0.4.0 are too detailed for the [manual](../README.md#documentation).
+
+This [imports](../docs/import.md) all files of one source, and adds, replaces and cancels the closures `zones/SOURCE/IDENTIFIER` until they match. It needs scope `constraints`.
+An unchanged file saves nothing, and airspace that stays closed is never open in between. Repeat an interrupted run.
+Concurrent runs never open what all their files close: an unchanged zone is *renewed* before a newer closure that overlaps it is removed.
+
+An unreadable or empty file changes nothing. If a zone is `NOT CLOSED`, or more than `--max-cancellations` are missing, the other zones are closed, nothing is reopened, and the exit code is 1.

@@ -2,7 +2,15 @@ openapi: 3.1.0
 info:
   title: Skyway
   version: "1"
-  description: The HTTP API of a Skyway node. Any node takes any request. See docs/api.md.
+  description: >-
+    The HTTP API of a Skyway node. Any node takes any request. See docs/api.md. An unknown or repeated field or
+    parameter is refused, and null counts as absent. Without TLS, HTTP/2 needs prior knowledge. A response and the log
+    repeat the request's X-Request-Id.
+
+    A node closes a connection beyond 128 pipelined HTTP/1.1 requests, 16,384 HTTP/2 resets in 30 s, or 32 MiB of open
+    requests without a valid token. HTTP connections may take half of its file descriptors and gRPC connections an
+    eighth, each at most 50,000. An operator may have 4,096 waiting heavy reads. The answer to a write, a feed's events
+    and a small answer never become 429: if the client does not read them, the node closes the stream.
 security:
   - bearerToken: []
 
@@ -11,13 +19,18 @@ paths:
     post:
       operationId: submitPlan
       summary: Files a plan. The same plan sent again gets the same verdict.
-      description: After 504 or no answer the outcome is unknown. After any other error this attempt is never saved.
+      description: >-
+        After 504 or no answer the outcome is unknown. After any other error this attempt is never saved. A new plan
+        gets a position above the session, unless a copy with a lower session is sent before it is acknowledged. Coarser
+        cells in its reservations may stand for up to 100,000 cells.
       parameters:
         - $ref: "#/components/parameters/Session"
         - $ref: "#/components/parameters/Resent"
         - name: wait_ms
           in: query
-          description: How long to wait for the verdict. With 0 the answer follows the acknowledgement.
+          description: >-
+            How long to wait for the verdict. With 0 the answer follows the acknowledgement. The wait ends after at most
+            600,000.
           schema: {type: integer, minimum: 0, default: 10000}
       requestBody: {$ref: "#/components/requestBodies/Plan"}
       responses:
@@ -31,6 +44,9 @@ paths:
     get:
       operationId: listPlans
       summary: Lists the decided plans that the caller may read, in position order.
+      description: >-
+        A page ends at about 32 MiB of stored plans, or 2 MiB with include=plan. A page without next_after has every
+        plan up to its through. A listing by reference omits archived plans, and has archived_through.
       parameters:
         - $ref: "#/components/parameters/Session"
         - $ref: "#/components/parameters/Consistency"
@@ -72,7 +88,9 @@ paths:
     post:
       operationId: checkPlan
       summary: Returns the verdict that a plan would get now. Nothing is saved.
-      description: It needs the scopes of filing the plan. Scope authority suffices for reservations and constraints.
+      description: >-
+        It needs the scopes of filing the plan. Scope authority suffices for reservations and constraints. It gets 503
+        if it takes about 2 s of work, as under very many constraints.
       parameters:
         - $ref: "#/components/parameters/Session"
         - $ref: "#/components/parameters/Consistency"
@@ -118,6 +136,10 @@ paths:
     get:
       operationId: getCertificate
       summary: Returns the certificate of a plan that passed the guard on this replica.
+      description: >-
+        Its figures are the resources with the least room. They derive from the related plans: the lower admitted ones
+        on the plan's cells and corridor components, its targets, and their replacements. More than 10,000 of those, or
+        4 MiB, get 413. A node runs one explanation, certificate or order of each operator at a time.
       parameters:
         - $ref: "#/components/parameters/Id"
         - $ref: "#/components/parameters/Session"
@@ -146,6 +168,8 @@ paths:
     post:
       operationId: getOccupancy
       summary: Reads the load of each (cell, layer, slot) of an area that has any.
+      description: >-
+        It lists a weekly closure for 30 days.
       parameters:
         - $ref: "#/components/parameters/Session"
         - $ref: "#/components/parameters/Consistency"
@@ -178,6 +202,9 @@ paths:
     post:
       operationId: findAlternatives
       summary: Returns the shortest delay and the nearest layers with which a flight would be admitted now.
+      description: >-
+        A change of layer takes a reservation with layers 0 and 1, or a first or last one with layer 0, for a climb. The
+        amendment of a started flight keeps its present cells until the moved route begins.
       parameters:
         - $ref: "#/components/parameters/Session"
         - $ref: "#/components/parameters/Consistency"
@@ -193,6 +220,10 @@ paths:
     get:
       operationId: getClearance
       summary: Confirms with a majority that a flight may take off now.
+      description: >-
+        It reflects every plan acknowledged before the request. An emergency is cleared despite the entries of closed
+        without binds_emergencies. The answer is 503 while a withdrawal is undecided, and for 10 s after valid_from
+        while positions lag after a downtime.
       parameters:
         - $ref: "#/components/parameters/Id"
         - $ref: "#/components/parameters/Session"
@@ -206,6 +237,16 @@ paths:
     post:
       operationId: amendPlan
       summary: Shifts, releases or diverts exactly this version of a flight. The same request gives the same plan.
+      description: >-
+        The new version keeps the flight's units, noise, aircraft, contact and constraints, and its reference and exit
+        unless the request has them. A shift also moves the constraints. A release that leaves nothing is a
+        cancellation. After an exclusion, a later as_of tries again. With starts_in_air, coordinates take a time margin
+        of at most 30 s.
+
+        These changes get 400 unless they are saved: an as_of in the future; a shift or diversion whose as_of precedes a
+        valid_from that has passed; a new take-off whose first cell or layer has passed; an advance above the time flown
+        since the take-off or the last amendment; a delay above the time flown since a diversion in the air; and a
+        diversion whose first slot of new airspace ended over a minute ago.
       parameters:
         - $ref: "#/components/parameters/Id"
         - $ref: "#/components/parameters/Session"
@@ -227,6 +268,9 @@ paths:
     post:
       operationId: reviewPlan
       summary: Dismisses or revises a quarantined plan, once.
+      description: >-
+        A revision counts once it is admitted. After a failure, another review waits up to 5 s for the earlier one. A
+        plain cancellation of the plan alone also dismisses it, but an amendment does not.
       parameters:
         - $ref: "#/components/parameters/Id"
         - $ref: "#/components/parameters/Session"
@@ -256,6 +300,10 @@ paths:
     post:
       operationId: closeArea
       summary: Files a plan with one freeze, or extends the equal one of an earlier request.
+      description: >-
+        A request extends an active freeze with the same operator, reference, cells, layers, permits and reason, if its
+        window overlaps that one and neither starts nor ends a minute or more earlier. After a reopening that is later
+        than as_of, it saves nothing. If its session covers that reopening, the reopening must be 2 s later.
       parameters:
         - $ref: "#/components/parameters/Resent"
         - {name: as_of, in: query, description: "The cluster's time when the request was first sent. Default: now.", schema: {type: string, format: date-time}}
@@ -284,6 +332,8 @@ paths:
     post:
       operationId: syncZones
       summary: Makes the closures of one source equal to the zones of a file. After 504, send it again.
+      description: >-
+        A source may close 2,000,000 cells. A node runs one sync at a time, and answers others with 429.
       parameters:
         - $ref: "#/components/parameters/Session"
       requestBody:
@@ -299,6 +349,10 @@ paths:
     post:
       operationId: submitFlight
       summary: Files a flight that is given by coordinates or by reservations.
+      description: >-
+        The features of coordinates are the legs of one plan: give each its own start_time, or reserve all from start to
+        end. If no delay fits, the verdict is that of the longest one that ends within 30 days. A resend with a lower
+        max_delay_seconds gets the delay that the first request chose.
       parameters:
         - $ref: "#/components/parameters/Session"
         - $ref: "#/components/parameters/Resent"
@@ -366,6 +420,8 @@ paths:
     get:
       operationId: listQuarantine
       summary: Lists the quarantined plans that have no review.
+      description: >-
+        A page ends at 2 MiB of stored plans.
       parameters:
         - $ref: "#/components/parameters/Session"
         - $ref: "#/components/parameters/Consistency"
@@ -394,6 +450,10 @@ paths:
     get:
       operationId: watchFeed
       summary: Streams verdicts and replacements in position order.
+      description: >-
+        A progress event comes first, and after each second without another event. An early event has the feed's
+        position, and is repeated in order if it preceded its flight's verdict. While no node of a shard answers, a feed
+        without after is 503.
       parameters:
         - $ref: "#/components/parameters/Session"
         - $ref: "#/components/parameters/Consistency"
@@ -776,7 +836,10 @@ components:
               type: array
               items: {$ref: "#/components/schemas/Reservation"}
         contingency_for:
-          description: The id of the airborne flight whose overstay or stray the plan's one freeze declares.
+          description: >-
+            The id of the airborne flight whose overstay or stray the plan's one freeze declares. The flight is your own
+            and not replaced by you. The freeze has no schedule, and starts at most 5 minutes ahead. Scope plans
+            suffices.
           type: string
         change: {$ref: "#/components/schemas/Change"}
         unless_started:
@@ -841,7 +904,10 @@ components:
         constraints: {type: array, maxItems: 64, items: {$ref: "#/components/schemas/Constraint"}}
         replaces: {type: array, maxItems: 256, items: {type: string}}
     Exit:
-      description: Lets an amendment of an airborne flight leave the freezes over this cell, layer and time.
+      description: >-
+        Lets an amendment of an airborne flight leave the freezes over this cell, layer and time. A target with at least
+        the plan's units must reserve that position, and the time is at most 30 s ahead. An emergency need not repeat
+        its target's exit.
       type: object
       additionalProperties: false
       required: [cell, layer, time]
@@ -850,7 +916,9 @@ components:
         layer: {type: integer, minimum: 0}
         time: {$ref: "#/components/schemas/Time"}
         current:
-          description: Where the aircraft is now, if a target has the same exit. The freezes over it are passed too.
+          description: >-
+            Where the aircraft is now, if a target has the same exit. The freezes over it are passed too. The time is
+            within 30 s of now, and that target must reserve the position.
           type: object
           additionalProperties: false
           required: [cell, layer, time]
@@ -964,7 +1032,7 @@ components:
         position: {type: string}
         session: {type: string}
         conflict: {$ref: "#/components/schemas/Conflict"}
-        closed: {$ref: "#/components/schemas/ClosedAreas", description: The closures that an active emergency crosses.}
+        closed: {$ref: "#/components/schemas/ClosedAreas", description: "The closures that an active emergency crosses, unless reading them takes over 1 s."}
     CheckAnswer:
       type: object
       required: [id, saved, status, applied_set]

@@ -44,7 +44,7 @@ final class TokenCommand implements Callable<Integer> {
       defaultValue = "plans",
       paramLabel = "SCOPE",
       description =
-          "Any of plans, constraints, emergency, authority, configuration, read and monitor (default: ${DEFAULT-VALUE}).")
+          "Any of plans, constraints, emergency, authority, configuration, recovery, read and monitor (default: ${DEFAULT-VALUE}).")
   private Set<Scope> scopes;
 
   @Option(

@@ -12,4 +12,4 @@ A later generation's group without data had always advised a restore, which disc
 
 **Wrong guesses.** The stack trace ended in the test's wait for the API, which suggested a closed port. The timeout's interrupt had caused that failure. The change of the handover was unrelated.
 
-**Lost coverage.** No test on real nodes now reaches `LayoutManager.MAX_OFFER_WAIT`, the guard for a node that gets no offer in 30 s.
+That test no longer reaches the guard for a node that gets no offer in 30 s, so `test_empty_node_makes_no_first_start_while_an_unknown_generation_connects` does.

@@ -1,7 +1,10 @@
 """Faults during and after `layout change`. The first three nodes are A, B and C."""
 
+import contextlib
 import shutil
 import signal
+import socket
+import struct
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -9,6 +12,7 @@ import pytest
 
 from cluster_harness import (
     CELL,
+    HOST,
     Cluster,
     create_flight,
     create_plan,
@@ -51,6 +55,28 @@ def test_added_node_with_an_empty_disk_opens_its_api_only_when_it_serves():
             wait_until(lambda: cluster.send_request("/v1/state", node=NODE_C).status, 90, "the API is open", 0.01)
             == 200
         )
+
+
+def test_empty_node_makes_no_first_start_while_an_unknown_generation_connects():
+    """A node of another shard connects in a later generation, and its offer of the layouts may never arrive."""
+    with Cluster(region_count=1, auto_start=False) as cluster:
+        cluster_version, transport_id, traffic_class = 5, 0x1234, 0
+        preamble = struct.pack(
+            ">4s3HqB?", b"SKYW", *[cluster_version] * 3, transport_id, traffic_class, cluster.is_secure
+        )
+
+        def connect_and_read_recovery():
+            with (
+                contextlib.suppress(OSError),
+                socket.create_connection((HOST, cluster.nodes[NODE_A]["peer_port"])) as peer,
+            ):
+                peer.sendall(preamble)
+            response = cluster.send_request("/v1/recovery", timeout_seconds=1)
+            assert response.status != 200 or not response.body["voting"]
+            return response.status == 200 and "skyway salvage" in response.body["detail"]
+
+        cluster.launch_nodes()
+        wait_until(connect_and_read_recovery, 120, "the node advises a salvage", 0.1)
 
 
 def test_added_node_deletes_its_plans_after_an_abort():

@@ -1,59 +1,24 @@
 package com.nightjar.skyway.storage;
 
-import com.nightjar.skyway.model.Positions;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.StringReader;
-import java.io.StringWriter;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.List;
-import java.util.Map;
-import java.util.Properties;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** A node's data directory, locked against other processes and checked against its identity. */
 public final class DataDirectory implements Closeable {
-  /**
-   * Makes releases before 0.4.0 refuse the directory. It stays fixed, because opening must not
-   * prevent a rollback: later formats are {@link com.nightjar.skyway.model.ClusterVersion}s.
-   */
-  static final int FORMAT_VERSION = 4;
-
-  private static final String IDENTITY_FILE_NAME = "identity.properties";
-
-  /** Covers the other fields. Earlier formats lack it. */
-  private static final String CHECKSUM_KEY = "checksum";
-
-  /** Set by format 2 in a directory that began in format 1. */
-  private static final String UPGRADED_KEY = "upgraded_from_format_1";
-
-  /** Lists the {@link Format1Files} that such a directory had when it left format 1 or 2. */
-  private static final String FINGERPRINTS_KEY = "format_1_fingerprints";
-
-  /**
-   * A copy of {@link #FINGERPRINTS_KEY}, which no other file could replace if the identity file is
-   * damaged.
-   */
-  private static final String FINGERPRINTS_FILE_NAME = "format-1-fingerprints";
 
   static final String LOCK_FILE_NAME = "lock";
   static final String STATE_DIRECTORY_NAME = "state";
   static final String SET_ASIDE_PREFIX = "corrupt-";
-
-  /** Holds {@link #getRestoredPosition}, if format 1 restored the directory. */
-  private static final String RESTORED_POSITION_KEY = "format_1_restored_position";
 
   /** An empty file that exists once the log has a durable record. */
   private static final String LOG_USED_FILE_NAME = "log-used";
@@ -66,14 +31,14 @@ public final class DataDirectory implements Closeable {
 
   private final Path root;
   private final NodeIdentity identity;
+  private final IdentityFile identityFile;
   private final FileChannel lockChannel;
-  private Set<String> format1Fingerprints = Set.of();
-  private long restoredPosition = Positions.ORIGIN;
 
   private DataDirectory(Path root, NodeIdentity identity, FileChannel lockChannel) {
     this.identity = identity;
     this.root = root;
     this.lockChannel = lockChannel;
+    identityFile = new IdentityFile(root, identity);
   }
 
   /** Opens {@code root}, and initializes it if no node has used it. */
@@ -89,7 +54,8 @@ public final class DataDirectory implements Closeable {
     try {
       acquireLock(root, directory.lockChannel, /* isShared= */ false);
       if (isInitialized(root)) {
-        directory.checkIdentity();
+        directory.identityFile.checkIdentity(
+            directory.getLogDirectory(), directory.getStoreDirectory());
       } else {
         directory.initializeDirectory();
       }
@@ -102,24 +68,19 @@ public final class DataDirectory implements Closeable {
 
   /** Returns whether {@code root} belongs to some node. */
   public static boolean isInitialized(Path root) {
-    return Files.exists(root.resolve(IDENTITY_FILE_NAME));
+    return IdentityFile.isPresent(root);
   }
 
   /** Refuses {@code root} if it belongs to another cluster or node. */
   public static void requireOwner(Path root, UUID clusterId, String nodeName) throws IOException {
-    Properties properties = isInitialized(root) ? readIdentity(root) : null;
-    if (properties != null) {
-      checkProperty(root, properties, "cluster_id", clusterId.toString(), "cluster");
-      checkProperty(root, properties, "node_name", nodeName, "node");
-    }
+    IdentityFile.requireOwner(root, clusterId, nodeName);
   }
 
   /**
    * Returns the name of the owner of {@code root}, or null if its identity is missing or damaged.
    */
   public static @Nullable String findNodeName(Path root) throws IOException {
-    Properties properties = isInitialized(root) ? readIdentity(root) : null;
-    return properties == null ? null : properties.getProperty("node_name");
+    return IdentityFile.findNodeName(root);
   }
 
   /** Returns whether {@code root} has a log or a store. */
@@ -146,7 +107,7 @@ public final class DataDirectory implements Closeable {
   }
 
   public StateIdentity getLogIdentity() {
-    return identity.createLogIdentity(format1Fingerprints);
+    return identity.createLogIdentity(identityFile.getFormat1Fingerprints());
   }
 
   /** See {@link DiskPlanStore#open}. The nodes of a shard group have interchangeable stores. */
@@ -158,7 +119,7 @@ public final class DataDirectory implements Closeable {
     completeRewind(getStoreDirectory(partition));
     return DiskPlanStore.open(
         getStoreDirectory(partition),
-        identity.createStoreIdentity(partition, format1Fingerprints),
+        identity.createStoreIdentity(partition, identityFile.getFormat1Fingerprints()),
         identity.shardMap(),
         failureHandler);
   }
@@ -183,7 +144,7 @@ public final class DataDirectory implements Closeable {
    * for a restored cluster.
    */
   public long getRestoredPosition() {
-    return restoredPosition;
+    return identityFile.getRestoredPosition();
   }
 
   /** Returns a path in this directory whose name is {@code prefix} and the lowest unused number. */
@@ -264,9 +225,10 @@ public final class DataDirectory implements Closeable {
     if (containsFile(getStateDirectory())) {
       Path target = moveDataAside();
       LoggerFactory.getLogger(DataDirectory.class)
-          .warn("{} has data but no {}; moved the data to {}", root, IDENTITY_FILE_NAME, target);
+          .warn(
+              "{} has data but no {}; moved the data to {}", root, IdentityFile.FILE_NAME, target);
     }
-    writeIdentity();
+    identityFile.writeIdentity();
   }
 
   /** The mount point of a new disk has only directories, of which lost+found is unreadable. */
@@ -284,124 +246,7 @@ public final class DataDirectory implements Closeable {
     return false;
   }
 
-  private void writeIdentity() throws IOException {
-    Properties properties = new Properties();
-    properties.setProperty("format_version", Integer.toString(FORMAT_VERSION));
-    properties.setProperty(FINGERPRINTS_KEY, String.join(",", format1Fingerprints));
-    if (restoredPosition != Positions.ORIGIN) {
-      properties.setProperty(RESTORED_POSITION_KEY, Long.toString(restoredPosition));
-    }
-    properties.setProperty("cluster_id", identity.clusterId().toString());
-    properties.setProperty("node_name", identity.nodeName());
-    properties.setProperty("shard_map", identity.formatShardMap());
-    properties.setProperty(CHECKSUM_KEY, computeChecksum(properties));
-    StringWriter text = new StringWriter();
-    properties.store(text, "The owner of this Skyway data directory. Do not edit.");
-    DurableFiles.replaceFile(
-        root.resolve(IDENTITY_FILE_NAME), text.toString().getBytes(StandardCharsets.UTF_8));
-  }
-
-  private static String computeChecksum(Properties properties) {
-    Map<Object, Object> fields = new TreeMap<>(properties);
-    fields.remove(CHECKSUM_KEY);
-    return Integer.toHexString(
-        DurableFiles.computeChecksum(fields.toString().getBytes(StandardCharsets.UTF_8)));
-  }
-
-  /** Returns null if the file is damaged. */
-  private static @Nullable Properties readIdentity(Path root) throws IOException {
-    byte[] content = Files.readAllBytes(root.resolve(IDENTITY_FILE_NAME));
-    Properties properties = new Properties();
-    try {
-      properties.load(new StringReader(new String(content, StandardCharsets.UTF_8)));
-      int version = Integer.parseInt(properties.getProperty("format_version", ""));
-      if (version > FORMAT_VERSION) {
-        return properties;
-      }
-      var _ = UUID.fromString(properties.getProperty("cluster_id", ""));
-      var _ = Long.parseLong(properties.getProperty(RESTORED_POSITION_KEY, "0"));
-      String checksum = computeChecksum(properties);
-      return version > 0
-              && (version < FORMAT_VERSION
-                  || properties.getProperty(CHECKSUM_KEY, checksum).equals(checksum))
-              && properties.containsKey("node_name")
-              && properties.containsKey("shard_map")
-          ? properties
-          : null;
-    } catch (IllegalArgumentException _) {
-      return null;
-    }
-  }
-
-  private void checkIdentity() throws IOException {
-    Path fingerprintsFile = root.resolve(FINGERPRINTS_FILE_NAME);
-    Properties properties = readIdentity(root);
-    if (properties == null) {
-      // The log and the stores name their owner, and are refused if it is another.
-      LoggerFactory.getLogger(DataDirectory.class)
-          .warn("{} in {} is damaged; writing it again", IDENTITY_FILE_NAME, root);
-      if (Files.exists(fingerprintsFile)) {
-        format1Fingerprints =
-            parseFingerprints(Files.readString(fingerprintsFile, StandardCharsets.ISO_8859_1));
-      }
-      writeIdentity();
-      return;
-    }
-    String version = properties.getProperty("format_version", "");
-    if (Integer.parseInt(version) > FORMAT_VERSION) {
-      throw createRefusal(
-          root,
-          "has format version %s, newer than version %d of this program; upgrade Skyway"
-              .formatted(version, FORMAT_VERSION));
-    }
-    requireOwner(root, identity.clusterId(), identity.nodeName());
-    properties.setProperty(
-        "shard_map", convertDigitsToAscii(properties.getProperty("shard_map", "")));
-    checkProperty(root, properties, "shard_map", identity.formatShardMap(), "shard map");
-    format1Fingerprints =
-        version.equals("1") || Boolean.parseBoolean(properties.getProperty(UPGRADED_KEY))
-            ? Format1Files.listFingerprints(getLogDirectory(), getStoreDirectory())
-            : parseFingerprints(properties.getProperty(FINGERPRINTS_KEY, ""));
-    String fingerprints = String.join(",", format1Fingerprints);
-    if (!fingerprints.isEmpty() && Files.notExists(fingerprintsFile)) {
-      DurableFiles.replaceFile(
-          fingerprintsFile, fingerprints.getBytes(StandardCharsets.ISO_8859_1));
-    }
-    restoredPosition =
-        version.equals("1")
-            ? Format1Files.findRestoredPosition(root.resolve(IDENTITY_FILE_NAME), getLogDirectory())
-            : Long.parseLong(properties.getProperty(RESTORED_POSITION_KEY, "0"));
-    if (Integer.parseInt(version) < FORMAT_VERSION) {
-      // An older program must refuse the directory, or it would set the newer files aside as
-      // corrupt.
-      writeIdentity();
-    }
-  }
-
-  private static Set<String> parseFingerprints(String text) {
-    return Set.copyOf(List.of(text.split(",", -1)));
-  }
-
-  /** Format 1 has the digits of the locale in which it was written. */
-  private static String convertDigitsToAscii(String text) {
-    return Pattern.compile("\\p{Nd}")
-        .matcher(text)
-        .replaceAll(digit -> Integer.toString(Character.digit(digit.group().codePointAt(0), 10)));
-  }
-
-  private static void checkProperty(
-      Path root, Properties properties, String key, String expected, String owner)
-      throws IOException {
-    String actual = properties.getProperty(key);
-    if (!expected.equals(actual)) {
-      throw createRefusal(
-          root,
-          "belongs to another %s: its %s is \"%s\", expected \"%s\""
-              .formatted(owner, key, actual, expected));
-    }
-  }
-
-  private static IOException createRefusal(Path root, String problem) {
+  static IOException createRefusal(Path root, String problem) {
     return new IOException("data directory " + root + " " + problem);
   }
 

@@ -3,13 +3,10 @@ package com.nightjar.skyway.server.http;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.nightjar.skyway.analysis.explanation.ExplanationJson;
 import com.nightjar.skyway.api.AreaRequest;
-import com.nightjar.skyway.api.ClearanceAnswer;
-import com.nightjar.skyway.api.ClosedArea;
 import com.nightjar.skyway.api.Consistency;
 import com.nightjar.skyway.api.FlightAnswer;
 import com.nightjar.skyway.api.IdentityAnswer;
 import com.nightjar.skyway.api.ListingAnswer;
-import com.nightjar.skyway.api.OccupancyAnswer;
 import com.nightjar.skyway.api.PlanReader;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.RecoveryStatement;
@@ -28,7 +25,6 @@ import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.replica.NodeStatus;
 import com.nightjar.skyway.server.closure.ZoneSyncRequest;
 import com.nightjar.skyway.server.configuration.ApiConfig;
-import com.nightjar.skyway.server.configuration.GridAnswer;
 import com.nightjar.skyway.server.filing.PlanService;
 import com.nightjar.skyway.server.flight.AmendCall;
 import com.nightjar.skyway.server.flight.FlightBatch;
@@ -46,13 +42,11 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.util.AsciiString;
 import java.nio.charset.StandardCharsets;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -64,10 +58,8 @@ final class Endpoints {
   private static final List<String> STATUS_NAMES =
       Stream.of(Status.values()).map(Status::getApiName).toList();
 
-  /** An occupancy answer with more entries is serialized on the workers. */
-  private static final int MAX_INLINE_ENTRY_COUNT = 512;
-
   private final ApiServices services;
+  private final LargeResponses largeResponses;
   private final ApiConfig config;
   private final PrometheusMeterRegistry registry;
   private final PlanReader planReader;
@@ -76,6 +68,7 @@ final class Endpoints {
 
   Endpoints(ApiServices services, PrometheusMeterRegistry registry) {
     this.services = services;
+    largeResponses = new LargeResponses(services);
     this.config = services.config();
     this.registry = registry;
     planReader = new PlanReader(config.layouts().getAirspace().getConfig());
@@ -110,9 +103,10 @@ final class Endpoints {
           services
               .reads()
               .getOccupancy(context, parseArea(request))
-              .thenApply(answer -> createOccupancyResponse(context, answer));
+              .thenApply(answer -> largeResponses.createOccupancyResponse(context, answer));
       case LIST_PLANS ->
-          listPlans(request, context).thenApply(answer -> createListingResponse(context, answer));
+          listPlans(request, context)
+              .thenApply(answer -> largeResponses.createListingResponse(context, answer));
       case LIST_ACTIVE_PLANS -> listActivePlans(request, context);
       case FIND_ALTERNATIVES -> findAlternatives(request, context);
       case GET_CLEARANCE -> getClearance(request, context);
@@ -143,7 +137,7 @@ final class Endpoints {
           services
               .quarantine()
               .listQueue(context, request.getPage())
-              .thenApply(answer -> createListingResponse(context, answer));
+              .thenApply(answer -> largeResponses.createListingResponse(context, answer));
       case LIST_STUBS -> listStubs(request, context);
       case GET_FEED -> openFeed(request, context);
       case GET_STATE -> returnResponse(services.reads().getState(context));
@@ -289,7 +283,7 @@ final class Endpoints {
     return services
         .listings()
         .listAreaHistory(context, parseArea(request), request.getPage(), requiresHeld)
-        .thenApply(answer -> createListingResponse(context, answer));
+        .thenApply(answer -> largeResponses.createListingResponse(context, answer));
   }
 
   private CompletableFuture<Response> submitStatement(Request request, RequestContext context) {
@@ -315,15 +309,9 @@ final class Endpoints {
     String center = Objects.requireNonNullElse(request.getParameter("center"), "");
     long ringCount = request.getLongParameter("rings", 0);
     return CompletableFuture.supplyAsync(
-        () -> {
-          GridAnswer grid = services.configurations().createGrid(center, ringCount);
-          return streamArray(
-              context,
-              "cells",
-              grid.cells(),
-              services.responseBudget().reserveResponse(context, grid),
-              Map.of("center", grid.center()));
-        },
+        () ->
+            largeResponses.createGridResponse(
+                context, services.configurations().createGrid(center, ringCount)),
         services.workers());
   }
 
@@ -409,7 +397,7 @@ final class Endpoints {
             parseArea(request),
             request.getPage(),
             kind == null ? AreaSelection.ALL : AreaSelection.valueOf(kind.toUpperCase(Locale.ROOT)))
-        .thenApply(answer -> createListingResponse(context, answer));
+        .thenApply(answer -> largeResponses.createListingResponse(context, answer));
   }
 
   private Plan parsePlan(Request request) {
@@ -434,16 +422,13 @@ final class Endpoints {
     return createSuccess(json.putPOJO("applied_set", explained.appliedSet()));
   }
 
-  private static int countCells(List<ClosedArea> closed) {
-    return closed.isEmpty() ? 0 : closed.stream().mapToInt(area -> area.cells().size()).sum();
-  }
-
   private CompletableFuture<Response> getClearance(Request request, RequestContext context) {
     return services
         .flights()
         .confirmFlight(context, request.getPlanId())
         .thenApply(answer ->
-            createClearanceResponse(context, answer)
+            largeResponses
+                .createClearanceResponse(context, answer)
                 .addHeader(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE));
   }
 
@@ -460,63 +445,6 @@ final class Endpoints {
 
   private static CompletableFuture<Response> returnResponse(CompletableFuture<?> answer) {
     return answer.thenApply(Endpoints::createSuccess);
-  }
-
-  private Response createClearanceResponse(RequestContext context, ClearanceAnswer answer) {
-    if (countCells(answer.closed()) <= MAX_INLINE_ENTRY_COUNT) {
-      return createSuccess(answer);
-    }
-    ObjectNode fields = ResponseJson.MAPPER.valueToTree(answer.withoutClosures());
-    fields.remove("closed");
-    return streamArray(
-        context,
-        "closed",
-        answer.closed(),
-        () -> {},
-        fields.propertyStream().collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
-  }
-
-  private Response createOccupancyResponse(RequestContext context, OccupancyAnswer answer) {
-    return countCells(answer.closed()) + answer.entries().size() <= MAX_INLINE_ENTRY_COUNT
-        ? Response.createFormattedJson(200, ResponseWriter.formatOccupancyAnswer(answer))
-        : streamArray(
-            context,
-            "entries",
-            answer.entries(),
-            services.responseBudget().reserveResponse(context, answer),
-            Map.of("closed", answer.closed(), "applied_set", answer.appliedSet()));
-  }
-
-  private Response createListingResponse(RequestContext context, ListingAnswer answer) {
-    if (answer.plans().size() <= 1) {
-      return createSuccess(answer);
-    }
-    Map<String, Object> trailingFields = new LinkedHashMap<>();
-    if (answer.nextAfter() != null) {
-      trailingFields.put("next_after", answer.nextAfter());
-    }
-    if (answer.archivedThrough() != null) {
-      trailingFields.put("archived_through", answer.archivedThrough());
-    }
-    trailingFields.put("applied_set", answer.appliedSet());
-    return streamArray(
-        context,
-        "plans",
-        answer.plans(),
-        services.responseBudget().reserveResponse(context, answer),
-        trailingFields);
-  }
-
-  private Response streamArray(
-      RequestContext context,
-      String name,
-      List<?> elements,
-      Runnable release,
-      Map<String, ?> trailingFields) {
-    return Response.createStreamed(
-        HttpHeaderValues.APPLICATION_JSON,
-        new JsonArrayStream(
-            name, elements, trailingFields, services.scheduler(), context, release));
   }
 
   private static int getHttpStatus(PlanStatus status) {

@@ -14,7 +14,6 @@ import com.nightjar.skyway.membership.StageReports;
 import com.nightjar.skyway.model.ClusterVersion;
 import com.nightjar.skyway.model.LayoutEdit;
 import com.nightjar.skyway.model.RequestException;
-import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.server.cluster.Lineage;
 import com.nightjar.skyway.server.cluster.NodeDirectory;
 import com.nightjar.skyway.server.cluster.NodeLayoutCopy;
@@ -26,8 +25,6 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -39,12 +36,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 
-/**
- * Connects a {@link LayoutStateMachine} to the node's files, replicas and peers, and guards the
- * first start of a group.
- */
+/** Connects a {@link LayoutStateMachine} to the node's files, replicas and peers. */
 final class LayoutManager {
-  private static final int START_POLL_PEER_COUNT = 2;
   private static final int DISCOVERY_PEER_COUNT = 32;
 
   /** A healthy node polls only this often, for the moves and suspensions that it has missed. */
@@ -71,8 +64,6 @@ final class LayoutManager {
   private final FailureLatch failure;
   private final NodeApi api;
   private final CompletableFuture<ClusterLayouts> removal = new CompletableFuture<>();
-  private final StartedShards startedShards;
-  private final RestoredStart restoredStart;
   private final StoredHistory storedHistory;
   private final StageReports reports = new StageReports();
   private final LayoutStateMachine stateMachine;
@@ -81,15 +72,12 @@ final class LayoutManager {
   private final MoveRegistry moves;
   private final GossipedValue<ProvisionalSuspensions> suspensions;
   private final Generations generations;
+  private final FirstStartGuard firstStart;
   private final AtomicBoolean isPollRequested = new AtomicBoolean(true);
   private final NodeLayoutCopy layoutCopy;
-  private final boolean hasStartedBefore;
   private volatile long unknownGenerationNanos = System.nanoTime();
   private volatile ClusterLayouts layouts;
-  private boolean hasUnknownGeneration;
   private boolean mayDeleteData;
-  private boolean isFirstStartBlocked;
-  private OptionalLong lastBlockedNanos = OptionalLong.empty();
 
   /** Finds the node's layouts, and loads their replicas. */
   LayoutManager(
@@ -103,7 +91,7 @@ final class LayoutManager {
     this.settings = settings;
     this.failure = failure;
     this.api = api;
-    hasStartedBefore = configs.hasStartedBefore();
+    boolean hasStartedBefore = configs.hasStartedBefore();
     directory = new NodeDirectory(settings.dataDirectory());
     layoutCopy = new NodeLayoutCopy(settings.cluster(), settings.nodeName());
     DataDirectory.requireOwner(
@@ -117,8 +105,9 @@ final class LayoutManager {
             ProvisionalSuspensions.class,
             ProvisionalSuspensions.NONE,
             ProvisionalSuspensions::mergeSuspensions);
-    startedShards = new StartedShards(directory.root());
-    restoredStart = new RestoredStart(settings.cluster(), directory, settings.nodeName());
+    StartedShards startedShards = new StartedShards(directory.root());
+    RestoredStart restoredStart =
+        new RestoredStart(settings.cluster(), directory, settings.nodeName());
     storedHistory = new StoredHistory(directory, layouts.clusterId());
     versions = new VersionManager(settings, listener, failure);
     ClusterFence fence = new ClusterFence(settings, failure);
@@ -163,13 +152,22 @@ final class LayoutManager {
             failure,
             api::flushResponses,
             lockListener);
+    firstStart =
+        new FirstStartGuard(
+            settings,
+            failure,
+            generations,
+            gossip,
+            this::getLayouts,
+            this::receiveLayouts,
+            startedShards,
+            restoredStart,
+            hasStartedBefore);
     historyExchange.startServing(generations);
     versions.startReporting(this);
     storedHistory.recordLayouts(layouts, generations);
     directory.deleteAbandonedSuccessors(layouts);
-    if (findFirstShard().isPresent() && generations.listReplicas().getFirst().hasAdvancedStores()) {
-      startedShards.addAllUnlessRecorded(layouts.current().topology().getShardCount());
-    }
+    firstStart.recordAdvancedStores();
   }
 
   ClusterLayouts getLayouts() {
@@ -178,13 +176,7 @@ final class LayoutManager {
 
   /** Any thread may call it. */
   Lineage getLineage() {
-    recordOwnLaunch();
-    return restoredStart.getLineage(this::isEveryShardKnown);
-  }
-
-  private boolean isEveryShardKnown() {
-    return findFirstShard().isEmpty()
-        || restoredStart.isEveryShardKnown(layouts.current().topology(), startedShards);
+    return firstStart.getLineage();
   }
 
   private int findStoredGeneration() {
@@ -198,20 +190,6 @@ final class LayoutManager {
                 .isPresent()
         ? successor.generation()
         : storedHistory.getGeneration();
-  }
-
-  private void recordOwnLaunch() {
-    GenerationRuntime oldest = generations.listReplicas().getFirst();
-    if (oldest.getLayout().generation() == 0) {
-      Topology topology = oldest.getLayout().topology();
-      try {
-        restoredStart.addOwnLaunch(
-            () -> topology.getShard(topology.findNodeIndex(settings.nodeName())),
-            oldest.getRegistry().getReport().replication());
-      } catch (IOException exception) {
-        failure.reportFailure("cannot write start-position", exception);
-      }
-    }
   }
 
   GossipedValue<ProvisionalSuspensions> getSuspensions() {
@@ -246,6 +224,7 @@ final class LayoutManager {
   void waitForOffers() throws InterruptedIOException {
     long startNanos = System.nanoTime();
     unknownGenerationNanos = startNanos;
+    boolean hasUnknownGeneration = false;
     try {
       while (System.nanoTime() - unknownGenerationNanos < OFFER_WAIT.toNanos()
           && !hasUnknownGeneration) {
@@ -257,6 +236,9 @@ final class LayoutManager {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while waiting for the peers' layouts");
     }
+    if (hasUnknownGeneration) {
+      firstStart.recordUnknownGeneration();
+    }
     // An offer's task may still be replacing the replicas.
     submitTask(() -> {}).join();
     layouts.requireNodeLayouts(settings.nodeName());
@@ -266,12 +248,9 @@ final class LayoutManager {
   void startReplicas() {
     submitTask(
             () -> {
-              isFirstStartBlocked = findFirstShard().isPresent();
-              if (isFirstStartBlocked) {
-                generations.listReplicas().getFirst().blockFirstStart();
-              }
+              firstStart.blockUntilChecked();
               applyMoves();
-              generations.startReplicas(hasFirstGroupRun());
+              generations.startReplicas(firstStart.hasFirstGroupRun());
             })
         .join();
     var _ =
@@ -454,78 +433,7 @@ final class LayoutManager {
     generations.recordRecoveries();
     storedHistory.recordLayouts(layouts, generations);
 
-    recordOwnLaunch();
-    boolean isStartUnconfirmed =
-        restoredStart.storePosition(generations.getService().getStatus().replication().isVoting());
-    boolean isShardUnknown = recordStartedShards();
-    if (isFirstStartBlocked) {
-      checkFirstStart();
-    }
-    if (isShardUnknown || isStartUnconfirmed || !isEveryShardKnown()) {
-      var _ = gossip.pollPeers(START_POLL_PEER_COUNT, this::receiveLayouts);
-    }
-  }
-
-  /** Returns this node's shard, if generation 0 is current and has other shards. */
-  private Optional<Integer> findFirstShard() {
-    Layout layout = layouts.current();
-    Topology topology = layout.topology();
-    return layout.generation() == 0
-            && topology.getShardCount() > 1
-            && layout.hasNode(settings.nodeName())
-        ? Optional.of(topology.getShard(topology.findNodeIndex(settings.nodeName())))
-        : Optional.empty();
-  }
-
-  private boolean hasFirstGroupRun() {
-    return hasStartedBefore
-        || hasUnknownGeneration
-        || layouts.hasChanged()
-        || findFirstShard().filter(startedShards.listShards()::contains).isPresent();
-  }
-
-  /** Each member asks its own region, so a group's first start has the answer of every node. */
-  private void checkFirstStart() {
-    Topology topology = layouts.current().topology();
-    List<Topology.Node> missingNodes = List.of();
-    if (!hasFirstGroupRun()) {
-      Topology.Node ownNode = topology.nodes().get(topology.findNodeIndex(settings.nodeName()));
-      missingNodes =
-          topology.nodes().stream()
-              .filter(node ->
-                  node.region().equals(ownNode.region())
-                      && !node.equals(ownNode)
-                      && !gossip.hasAnswered(node))
-              .toList();
-    }
-    missingNodes.forEach(node -> gossip.pollAbsentMember(node, this::receiveLayouts));
-    if (missingNodes.isEmpty()) {
-      isFirstStartBlocked = false;
-      if (!hasFirstGroupRun()) {
-        lastBlockedNanos.ifPresent(timeNanos ->
-            restoredStart.recordBlockedStart(
-                timeNanos, generations.getService().getStatus().replication()));
-      }
-      generations
-          .findReplica(layouts.clusterId())
-          .ifPresent(replica -> replica.unblockFirstStart(hasFirstGroupRun()));
-    } else {
-      lastBlockedNanos = OptionalLong.of(System.nanoTime());
-    }
-  }
-
-  /** Returns whether the node has yet to learn of the start of a shard. */
-  private boolean recordStartedShards() throws IOException {
-    Optional<Integer> shard = findFirstShard();
-    if (shard.isEmpty()) {
-      return false;
-    }
-    if (generations.getService().getStatus().isServing()) {
-      recordOwnLaunch();
-      startedShards.addShards(List.of(shard.get()));
-    }
-    startedShards.storeShards();
-    return startedShards.listShards().size() < layouts.current().topology().getShardCount();
+    firstStart.checkStart();
   }
 
   private void receiveLayouts(ClusterLayouts other) {

@@ -19,3 +19,4 @@ A reviewer (a model) who wrote none of them read these changes between fd3020e6 
 | `check.py` | permits, and the denial `take_off_passed` | Stricter for clearances. More amendments may get the 503 of a filing deadline, but each was already allowed a 400, or has one of the new deadlines. |
 | `edges.py`, `archive_cases.py`, `faults.py` | new limits, the scope `recovery` | Equal. The limits are tested on both sides. |
 | `airspace.py`, `cluster.py`, `derived_load.py` | They use the harness's parts, and add withdrawals at the deadline. | Equal. |
+| `lab/promise-check`, until 09f3e4bee | batches, zone syncs, privacy, packet loss | Stricter: no check was removed, and 13 planted errors were added. Any sync counts as the sender of a zone's plan, so only `check_zones.py` ties its content to a file. |

@@ -85,7 +85,7 @@ Twelve nodes as deployed on one 32-core EPYC took `local-rush` at 40,000/s for 3
 ## Independent test
 
 A tester (a model) read the changes to authentication, the shared quota, the feed pages and the idle probe, and found no defect. One promise check of three secure regions over HTTP/2, with a termination and a partition, passed all 64 checks.
-Three nodes on one processor, installed under a path with a space, decided 150 of 150 plans. The JVM there writes one line that is not JSON to the log, `2 compiler directives added`.
+Three nodes on one processor, installed under a path with a space, decided 150 of 150 plans. The JVM there writes one line to standard output, `2 compiler directives added`; the JSON log is on standard error. `-XX:-DisplayVMOutput` removes the line, but would also hide thread dumps and the reason of an exit for lack of memory.
 
 ## What remains
 

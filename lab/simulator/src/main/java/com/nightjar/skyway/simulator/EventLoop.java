@@ -1,5 +1,6 @@
 package com.nightjar.skyway.simulator;
 
+import java.util.ArrayDeque;
 import java.util.PriorityQueue;
 import java.util.function.BooleanSupplier;
 
@@ -14,6 +15,10 @@ final class EventLoop {
   }
 
   private final PriorityQueue<Event> events = new PriorityQueue<>();
+
+  /** The tasks without a delay. They were scheduled after all {@link #events} of the present time. */
+  private final ArrayDeque<Runnable> immediateTasks = new ArrayDeque<>();
+
   private long nowMicros;
   private long eventCount;
 
@@ -26,15 +31,26 @@ final class EventLoop {
   }
 
   void scheduleTask(long delayMicros, Runnable task) {
-    events.add(new Event(nowMicros + delayMicros, eventCount++, task));
+    if (delayMicros == 0) {
+      immediateTasks.addLast(task);
+    } else {
+      events.add(new Event(nowMicros + delayMicros, eventCount, task));
+    }
+    eventCount++;
   }
 
   void runFor(long durationMicros) {
     long endMicros = nowMicros + durationMicros;
-    while (!events.isEmpty() && events.element().timeMicros() <= endMicros) {
-      Event event = events.remove();
-      nowMicros = event.timeMicros();
-      event.task().run();
+    while (true) {
+      Event event = events.peek();
+      if (event != null && event.timeMicros() <= (immediateTasks.isEmpty() ? endMicros : nowMicros)) {
+        nowMicros = events.remove().timeMicros();
+        event.task().run();
+      } else if (immediateTasks.isEmpty()) {
+        break;
+      } else {
+        immediateTasks.removeFirst().run();
+      }
     }
     nowMicros = endMicros;
   }

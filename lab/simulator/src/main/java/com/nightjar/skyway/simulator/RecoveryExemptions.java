@@ -62,7 +62,7 @@ final class RecoveryExemptions {
         lastVoteByNode.put(
             node, new LastVote(process, node.getMachine().getRebootCount(), nowMicros));
         suspendedNodes.remove(node);
-        if (process.getStatus().replication().hasMajority()) {
+        if (process.getReplicationStatus().hasMajority()) {
           connectedAtMicrosByNode.put(node, nowMicros);
         }
       }

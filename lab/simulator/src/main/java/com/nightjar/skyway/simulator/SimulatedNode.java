@@ -102,15 +102,15 @@ final class SimulatedNode {
   }
 
   boolean isServing() {
-    return process != null && process.getStatus().isServing();
+    return process != null && process.getRegistry().isServing();
   }
 
   boolean isVoting() {
-    return process != null && process.getStatus().replication().isVoting();
+    return process != null && process.getReplicationStatus().isVoting();
   }
 
   RecoveryStatus getRecoveryStatus() {
-    return process == null ? RecoveryStatus.UNKNOWN : process.getStatus().replication().recovery();
+    return process == null ? RecoveryStatus.UNKNOWN : process.getReplicationStatus().recovery();
   }
 
   void submitStatement(OperatorStatement statement) {

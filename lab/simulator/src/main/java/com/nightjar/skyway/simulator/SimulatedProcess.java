@@ -1,5 +1,6 @@
 package com.nightjar.skyway.simulator;
 
+import com.nightjar.skyway.replication.ReplicationStatus;
 import com.nightjar.skyway.engine.Engines;
 import com.nightjar.skyway.link.LinkState;
 import com.nightjar.skyway.replica.MessageCategory;
@@ -166,6 +167,11 @@ final class SimulatedProcess implements SequencerEnvironment {
 
   NodeStatus getStatus() {
     return registry.createNodeStatus();
+  }
+
+  /** Equals that of {@link #getStatus}, which is too slow for the checks that poll. */
+  ReplicationStatus getReplicationStatus() {
+    return registry.getReport().replication();
   }
 
   void deliverRequest(WorkerMessage.ClientRequest request) {

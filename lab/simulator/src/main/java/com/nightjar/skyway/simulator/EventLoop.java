@@ -16,7 +16,9 @@ final class EventLoop {
 
   private final PriorityQueue<Event> events = new PriorityQueue<>();
 
-  /** The tasks without a delay. They were scheduled after all {@link #events} of the present time. */
+  /**
+   * The tasks without a delay. They were scheduled after all {@link #events} of the present time.
+   */
   private final ArrayDeque<Runnable> immediateTasks = new ArrayDeque<>();
 
   private long nowMicros;
@@ -43,7 +45,8 @@ final class EventLoop {
     long endMicros = nowMicros + durationMicros;
     while (true) {
       Event event = events.peek();
-      if (event != null && event.timeMicros() <= (immediateTasks.isEmpty() ? endMicros : nowMicros)) {
+      if (event != null
+          && event.timeMicros() <= (immediateTasks.isEmpty() ? endMicros : nowMicros)) {
         nowMicros = events.remove().timeMicros();
         event.task().run();
       } else if (immediateTasks.isEmpty()) {

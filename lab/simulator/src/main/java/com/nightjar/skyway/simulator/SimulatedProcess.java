@@ -1,6 +1,5 @@
 package com.nightjar.skyway.simulator;
 
-import com.nightjar.skyway.replication.ReplicationStatus;
 import com.nightjar.skyway.engine.Engines;
 import com.nightjar.skyway.link.LinkState;
 import com.nightjar.skyway.replica.MessageCategory;
@@ -18,6 +17,7 @@ import com.nightjar.skyway.replica.sequencer.SequencerEnvironment;
 import com.nightjar.skyway.replica.status.StatusRegistry;
 import com.nightjar.skyway.replica.worker.Worker;
 import com.nightjar.skyway.replica.worker.WorkerInbox;
+import com.nightjar.skyway.replication.ReplicationStatus;
 import com.nightjar.skyway.replication.RestartRecord;
 import com.nightjar.skyway.replication.SyncRequest;
 import com.nightjar.skyway.storage.MemoryPlanStore;

@@ -104,9 +104,7 @@ final class Endpoints {
               .reads()
               .getOccupancy(context, parseArea(request))
               .thenApply(answer -> largeResponses.createOccupancyResponse(context, answer));
-      case LIST_PLANS ->
-          listPlans(request, context)
-              .thenApply(answer -> largeResponses.createListingResponse(context, answer));
+      case LIST_PLANS -> listPlans(request, context);
       case LIST_ACTIVE_PLANS -> listActivePlans(request, context);
       case FIND_ALTERNATIVES -> findAlternatives(request, context);
       case GET_CLEARANCE -> getClearance(request, context);
@@ -315,7 +313,12 @@ final class Endpoints {
         services.workers());
   }
 
-  private CompletableFuture<ListingAnswer> listPlans(Request request, RequestContext context) {
+  private CompletableFuture<Response> listPlans(Request request, RequestContext context) {
+    return readListing(request, context)
+        .thenApply(answer -> largeResponses.createListingResponse(context, answer));
+  }
+
+  private CompletableFuture<ListingAnswer> readListing(Request request, RequestContext context) {
     boolean includesPlan = request.getChoiceParameter("include", List.of("plan")) != null;
     String operator = request.getParameter("operator");
     String reference = request.getParameter("reference");

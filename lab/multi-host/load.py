@@ -41,9 +41,12 @@ def wait_for_nodes(run):
 
 
 def agree_on_start_time(host, options):
-    """Returns the time at which the generators start."""
+    """Returns the time at which the generators start, once all their hosts have begun this step."""
     run, name = host.run, f"start-{options.number}"
+    publish_text(host.result_directory / f"ready-{options.number}-{host.name}", "")
     if host.name == run.generator_hosts[0]:
+        sources = [(other, f"ready-{options.number}-{other}") for other in dict.fromkeys(run.generator_hosts)]
+        download_files(sources, host.download_directory)
         wait_for_nodes(run)
         publish_text(host.result_directory / name, str(int(time.time()) + START_DELAY_SECONDS))
     start_time = int(download_file(run.generator_hosts[0], name, host.download_directory).read_text())
@@ -109,6 +112,8 @@ def report_load(host, number):
 
 def run_load(host, options, bench_options):
     """Sends the rush once the nodes are healthy. Other options go to `skyway bench run`."""
+    if options.warm_up_seconds < RAMP_SECONDS:
+        raise SystemExit(f"--warm-up-seconds is {options.warm_up_seconds}, expected at least {RAMP_SECONDS}")
     start_time = agree_on_start_time(host, options)
     measurement_time = start_time + RAMP_SECONDS + options.warm_up_seconds
     bench_options = [*bench_options, "--offset-hours", reserve_booking_hours(host, options)]

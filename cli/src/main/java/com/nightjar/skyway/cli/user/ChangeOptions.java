@@ -236,6 +236,7 @@ public final class ChangeOptions {
       if (error.getCode() != ErrorCode.OUTCOME_UNKNOWN) {
         throw error;
       }
+      printProgress(error.getMessage());
       return new Report(Outcome.UNDECIDED, version, id, null);
     }
     if (answer.conflict() != null) {

@@ -14,6 +14,7 @@ import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Permits;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.Window;
 import java.io.IOException;
@@ -114,6 +115,23 @@ class ExitCodeClusterTest {
             .runCommand("operator", "plans", "withdrawn", "--withdraw");
 
     assertThat(result.exitCode()).as("%s", result).isEqualTo(Output.EXIT_UNDECIDED);
+  }
+
+  @Test
+  void changeWithUnknownOutcomeExitsWith4AndNamesTheLastFailure() throws IOException {
+    RequestException failure = SubmissionProxy.createFailure(ErrorCode.OUTCOME_UNKNOWN);
+
+    CommandResult result =
+        clients
+            .createProxy(
+                "authority",
+                _ -> {
+                  throw failure;
+                })
+            .runCommand("config", "airspace", "--at=30,-100", "--capacity=7");
+
+    assertThat(result.exitCode()).as("%s", result).isEqualTo(Output.EXIT_UNDECIDED);
+    assertThat(result.errors()).contains(failure.getMessage());
   }
 
   @Test

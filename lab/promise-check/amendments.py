@@ -129,7 +129,10 @@ class Version:
         if get_end_seconds(route) < now_seconds or self.states_unflown_route(request, now_seconds):
             return True
         is_new_take_off = "reservations" in request and "starts_in_air" not in request
-        return is_new_take_off and as_of < get_start_seconds(route) // SLOT_SECONDS * SLOT_SECONDS < now_seconds
+        begun = get_start_seconds(route) // SLOT_SECONDS * SLOT_SECONDS
+        if get_start_seconds(route) > get_start_seconds(self.route):
+            begun = max(begun, get_start_seconds(self.route)) if begun <= as_of else begun
+        return is_new_take_off and as_of < begun < now_seconds
 
     def may_refuse(self, request: Record, now_seconds: float) -> bool:
         """Returns whether the manual gives a reason for 400."""

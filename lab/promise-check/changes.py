@@ -28,6 +28,7 @@ class Changes:
         self.sequence_numbers = itertools.count()
         self.restricted_clients = []
         self.backup_paths = []
+        self.token_generation = 0
 
     async def run_command(self, *arguments, **fields):
         """Returns the exit code."""
@@ -49,7 +50,9 @@ class Changes:
         (self.cluster.directory / "admin.jwt").write_text(self.cluster.tokens["admin"])
 
     async def issue_restricted_token(self):
-        await asyncio.to_thread(self.cluster.issue_token, RESTRICTED_OPERATOR, "plans")
+        await asyncio.to_thread(
+            self.cluster.issue_token, RESTRICTED_OPERATOR, "plans", generation=self.token_generation
+        )
         token = self.cluster.tokens[RESTRICTED_OPERATOR]
         self.restricted_clients.append(Client(f"token-{next(self.sequence_numbers)}", RESTRICTED_OPERATOR, token=token))
 
@@ -65,6 +68,8 @@ class Changes:
         status, _, answer = await self.cluster.clients[node].send_request("GET", path, headers)
         if status != 200:
             return None
+        generations = [settings.get("token_generation", 0) for settings in answer["operators"]]
+        self.token_generation = max([self.token_generation, *generations])
         ids = [entry["id"] for entry in answer["history"]]
         fields = {"node": node, "sent": sent, "consistency": consistency}
         self.history.append_event("configuration", version=answer["version"], ids=ids, **fields)
@@ -100,10 +105,10 @@ class Changes:
         """Records a submission's status if the node has the same version before and after it."""
         client, node = client or self.random.choice(self.restricted_clients[-2:]), node or self.load.choose_node()
         if (version := await self.read_version(node, "local")) is not None:
-            status = await self.submit_restricted_plan(client, node)
+            sent, status = time.monotonic(), await self.submit_restricted_plan(client, node)
             if version == await self.read_version(node, "local"):
-                token = decode_token(client.token)
-                self.history.append_event("token_probe", node=node, version=version, status=status, token=token)
+                fields = {"node": node, "sent": sent, "token": decode_token(client.token)}
+                self.history.append_event("token_probe", version=version, status=status, **fields)
 
     async def probe_quota(self, node):
         sent, client = time.monotonic(), self.restricted_clients[-1]

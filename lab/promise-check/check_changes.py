@@ -7,6 +7,10 @@ from changes import RESTRICTED_OPERATOR
 from http_client import NO_ANSWER, NOT_CONNECTED
 
 REFUSED_EXIT_CODE = 3
+PROVISIONAL_OUTPUT = "applied provisionally"
+UNVERSIONED_OUTPUTS = ("unchanged", PROVISIONAL_OUTPUT, "applied: the provisional suspension has ended")
+# A node that missed the end of a provisional suspension learns it from its peers within about 10 s.
+PROVISIONAL_LINGER_SECONDS = 12
 QUOTA_BURST_SECONDS = 1
 MIN_PLAN_COST = 0.5  # A quota counts usual flights, which are larger than those of this check.
 
@@ -18,6 +22,8 @@ def check_changes(checker):
         if event["status"] not in (NO_ANSWER, NOT_CONNECTED, 503):
             expected = compute_refusal(event["token"], checker.events["initial_keys"][0], admitted[: event["version"]])
             is_right = event["status"] == expected if expected else event["status"] not in (401, 403)
+            if expected is None and event["status"] == 403:
+                is_right = may_be_provisionally_suspended(checker, event)
             promises = {401: "a revoked token gets 401", 403: "a suspended operator gets 403"}
             checker.expect(promises.get(expected, "any other token stays valid"), is_right, event)
     for event in checker.events["quota_probe"]:
@@ -31,6 +37,17 @@ def check_changes(checker):
             checker.expect("a backup chain restores the final digest", is_equal, digest, event["output"])
 
 
+def may_be_provisionally_suspended(checker, probe):
+    """Returns whether the probe overlaps the time from a provisional suspension to the next successful resume."""
+    commands = checker.events["command"]
+    for suspension in (e for e in commands if e["output"].startswith(PROVISIONAL_OUTPUT) and e["sent"] < probe["time"]):
+        resumptions = (e for e in commands if e["arguments"][1:2] == ["resume"] and e["exit_code"] == 0)
+        end = min((e["time"] for e in resumptions if e["sent"] > suspension["time"]), default=probe["time"])
+        if probe["sent"] < end + PROVISIONAL_LINGER_SECONDS:
+            return True
+    return False
+
+
 def check_versions(checker, admitted):
     ids = [entry["id"] for entry in admitted]
     versions = {entry["reference"].split()[0]: version for version, entry in enumerate(admitted, 1)}
@@ -42,7 +59,7 @@ def check_versions(checker, admitted):
         reports.append((event["time"], versions.get(event["body"]["reference"], 0)))
     for event in checker.events["command"]:
         if "reference" in event:
-            is_applied = event["exit_code"] == 0 and not event["output"].startswith("unchanged")
+            is_applied = event["exit_code"] == 0 and not event["output"].startswith(UNVERSIONED_OUTPUTS)
             if event["exit_code"] in (0, REFUSED_EXIT_CODE):
                 is_right = is_applied == (event["reference"] in versions)
                 checker.expect("a command reports whether its change applies", is_right, event)

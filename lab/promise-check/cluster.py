@@ -111,8 +111,9 @@ class Cluster:
             if name not in self.clients or self.clients[name].port != node["api_port"]:
                 self.clients[name] = self.client_type(node["api_port"], tls_context, node["host"])
 
-    def issue_token(self, operator, scope, hours=24):
+    def issue_token(self, operator, scope, hours=24, generation=0):
         options = [f"--cluster={self.directory / 'cluster'}", f"--operator={operator}", f"--scope={scope}"]
+        options += [f"--generation={generation}"] if generation else []
         self.tokens[operator] = run_skyway(self.launcher, "token", *options, f"--hours={hours}")
 
     def get_endpoint(self, name):

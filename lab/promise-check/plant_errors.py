@@ -417,7 +417,12 @@ def ignore_changed_files(events):
         event["answer"]["changes"].clear()
 
 
+def suspend_without_command(events):
+    next(select_events(events, "token_probe"))["status"] = 403
+
+
 PLANTED_ERRORS = {
+    suspend_without_command: "any other token stays valid",
     reverse_batch_results: "a result is that of its flight, with its delay",
     misreport_delay: "a result is that of its flight, with its delay",
     omit_batch_result: "a delayed flight gets a documented status",

@@ -176,6 +176,23 @@ def test_only_a_resending_client_marks_its_flights_as_resent(skyway, is_resendin
     assert ["resent=true" in path for path in paths] == [is_resending] * 4
 
 
+def test_batch_may_be_an_iterator_and_token_may_end_with_a_newline(skyway):
+    with Cluster(region_count=1, is_secure=True) as cluster:
+        cluster.tokens["acme"] += "\n"
+        with connect_client(skyway, cluster, timeout_seconds=10) as client:
+            results = client.submit_flights({"plan": create_flight(name, get_slot_start(3600))} for name in "ab")
+        assert [result["verdict"]["status"] for result in results] == ["admitted"] * 2
+
+
+@pytest.mark.parametrize(
+    ("endpoint", "token"), [("https://127.0.0.1:port", "secret"), ("https://127.0.0.1:1", "secret\nx")]
+)
+def test_malformed_endpoint_or_token_is_no_unknown_outcome(skyway, endpoint, token):
+    with pytest.raises(ValueError, match="expected") as error:
+        skyway.SkywayClient([endpoint], token=token, timeout_seconds=1).submit_plan(create_flight("a", 0))
+    assert "secret" not in str(error.value)
+
+
 def test_token_is_never_sent_without_tls(skyway):
     with pytest.raises(ValueError, match="https://"):
         skyway.SkywayClient(["http://127.0.0.1:1"], token="secret")

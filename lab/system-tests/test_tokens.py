@@ -1,6 +1,7 @@
 """Expired and revoked tokens under wrong clocks and lagging nodes."""
 
 import shutil
+import signal
 import socket
 import threading
 import time
@@ -186,6 +187,18 @@ def test_no_node_saves_a_plan_that_is_sent_2_s_after_a_suspension_that_slow_disk
             time.sleep(0.5)
         require(answer.result().status == 200 and len(futures) > 0, f"the suspension got {answer.result()}")
         assert {future.result().status for future in futures} <= {403, 503}
+
+
+def test_token_that_is_issued_while_the_nodes_are_slow_follows_the_revocation():
+    with Cluster(region_count=1, is_secure=True) as cluster:
+        cluster.run_command("operator", "revoke-tokens", "acme")
+        cluster.signal_nodes(signal.SIGSTOP)
+        resumption = threading.Timer(12, cluster.signal_nodes, [signal.SIGCONT])
+        resumption.start()
+        cluster.issue_token("acme", "plans")
+        resumption.join()
+        cluster.wait_until_healthy()
+        assert cluster.send_request("/v1/identity", operator="acme").status == 200
 
 
 def test_silent_issuer_delays_no_connection_and_no_token_of_the_cluster():

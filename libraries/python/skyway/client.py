@@ -4,10 +4,10 @@ import json
 import os
 import ssl
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from datetime import datetime
 from typing import Any, Self, cast
-from urllib.parse import quote
+from urllib.parse import quote, urlsplit
 
 import httpx
 
@@ -38,7 +38,7 @@ class SkywayClient:
         is_resending: bool = False,
     ) -> None:
         schemes = ("https://",) if token else ("https://", "http://")
-        if not endpoints or not all(endpoint.startswith(schemes) for endpoint in endpoints):
+        if not endpoints or not all(is_valid_url(endpoint, schemes) for endpoint in endpoints):
             raise ValueError(f"endpoints is {endpoints!r}, expected a list of URLs with {' or '.join(schemes)}")
         self._resent_parameters: Parameters = {"resent": "true"} if is_resending else {}
         self._sender = RequestSender(
@@ -86,11 +86,12 @@ class SkywayClient:
         return answer
 
     def submit_flights(
-        self, flights: Sequence[schema.FlightRequest], max_delay_seconds: int | None = None
+        self, flights: Iterable[schema.FlightRequest], max_delay_seconds: int | None = None
     ) -> list[schema.FlightAnswer | SkywayError]:
         """Files up to 256 flights, and returns what `submit_flight` would return or raise for each."""
         parameters = self._create_filing_parameters(max_delay_seconds)
-        answer = self._send_request("/v1/flights/batch", parameters, {"flights": list(flights)}, is_write=True)
+        flights = list(flights)
+        answer = self._send_request("/v1/flights/batch", parameters, {"flights": flights}, is_write=True)
         for result in answer["results"]:
             self.advance_session(result.get("verdict", {}).get("session", ""))
         return [self._finish_flight(*pair, max_delay_seconds) for pair in zip(flights, answer["results"], strict=True)]
@@ -201,6 +202,14 @@ class SkywayClient:
             plans += page["plans"]
             if not (after := page.get("next_after")):
                 return plans
+
+
+def is_valid_url(url: str, schemes: tuple[str, ...]) -> bool:
+    try:
+        parts = urlsplit(url)
+        return url.startswith(schemes) and bool(parts.hostname) and parts.port != 0
+    except ValueError:
+        return False
 
 
 def encode_body(body: object) -> bytes:

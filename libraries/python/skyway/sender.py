@@ -127,7 +127,11 @@ class RequestSender:
     def _send_attempt(self, endpoint: str, request: Request, session: str, timeout_seconds: float) -> Reply:
         headers = {"Content-Type": "application/json"}
         if self.get_token:
-            headers["Authorization"] = f"Bearer {self.get_token()}"
+            # A token file ends with a newline. The error of an illegal header would repeat the token.
+            token = self.get_token().strip()
+            if not (token and token.isascii() and token.isprintable()):
+                raise ValueError("token is empty or has a control or non-ASCII character, expected a JWT")
+            headers["Authorization"] = f"Bearer {token}"
         # A feed with the session would wait for every shard.
         if session and not request.is_stream:
             headers["Skyway-Session"] = session

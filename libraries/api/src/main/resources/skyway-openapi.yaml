@@ -245,8 +245,9 @@ paths:
 
         These changes get 400 unless they are saved: an as_of in the future; a shift or diversion whose as_of precedes a
         valid_from that has passed; a new take-off whose first cell or layer has passed; an advance above the time flown
-        since the take-off or the last amendment; a delay above the time flown since a diversion in the air; and a
-        diversion whose first slot of new airspace ended over a minute ago.
+        since the take-off or the last amendment; a delay above the time flown since a diversion in the air; a
+        diversion whose first slot of new airspace ended over a minute ago; and a diversion whose as_of precedes a
+        take-off that has passed, once its own first slot has begun.
       parameters:
         - $ref: "#/components/parameters/Id"
         - $ref: "#/components/parameters/Session"

@@ -7,17 +7,27 @@ import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.OperatorSettings;
 import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
 import com.nightjar.skyway.server.security.Scope;
 import com.nightjar.skyway.server.security.TokenSigner;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 
 /** The time of a token's issue or revocation, which must be comparable between machines. */
 public final class TokenClock {
@@ -25,6 +35,7 @@ public final class TokenClock {
   private static final Duration MAX_LOCAL_ERROR = Duration.ofSeconds(1);
 
   private static final Duration TIMEOUT = Duration.ofSeconds(4);
+  private static final int MAX_ATTEMPT_COUNT = 6;
   private static final Duration PROBE_TOKEN_LIFETIME = Duration.ofDays(366);
 
   private TokenClock() {}
@@ -53,16 +64,47 @@ public final class TokenClock {
     String token =
         signer.signToken(
             "token-clock", Set.of(Scope.READ), Instant.now().plus(PROBE_TOKEN_LIFETIME));
-    try (SkywayClient client =
-        SkywayClient.connect(createConfig(clusterDirectory).withToken(() -> token))) {
-      long generation = readGeneration(client, operator);
-      try {
-        return Optional.of(new IssueClaims(readTime(client), generation));
-      } catch (RequestException _) {
-        return Optional.of(new IssueClaims(Instant.now(), generation));
+    for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
+      try (SkywayClient client =
+          SkywayClient.connect(createConfig(clusterDirectory).withToken(() -> token))) {
+        long generation = readGeneration(client, operator);
+        try {
+          return Optional.of(new IssueClaims(readTime(client), generation));
+        } catch (RequestException _) {
+          return Optional.of(new IssueClaims(Instant.now(), generation));
+        }
+      } catch (IOException | UncheckedIOException _) {
+        break;
+      } catch (RequestException error) {
+        // An offline token is invalid after a revocation, so a slow node gets more time.
+        if (error.getCode() != ErrorCode.UNAVAILABLE || !hasListeningNode(clusterDirectory)) {
+          break;
+        }
       }
-    } catch (IOException | UncheckedIOException | RequestException _) {
-      return Optional.empty();
+    }
+    return Optional.empty();
+  }
+
+  private static boolean hasListeningNode(Path clusterDirectory) {
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<Callable<Boolean>> probes = new ArrayList<>();
+      for (Topology.Node node : ClusterDirectory.open(clusterDirectory).getTopology().nodes()) {
+        probes.add(() -> {
+          try (Socket socket = new Socket(node.host(), node.apiPort())) {
+            return socket.isConnected();
+          }
+        });
+      }
+      return executor.invokeAny(probes, 1, TimeUnit.SECONDS);
+    } catch (IOException
+        | UncheckedIOException
+        | RequestException
+        | ExecutionException
+        | TimeoutException _) {
+      return false;
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      return false;
     }
   }
 

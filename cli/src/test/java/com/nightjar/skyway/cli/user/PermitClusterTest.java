@@ -166,6 +166,19 @@ class PermitClusterTest extends AbstractFlightClusterTest {
   }
 
   @Test
+  void listsTheFlightsUnderClosureWithoutEnd() {
+    PlanId flight = clients.submitPlan(createFlight("acme", 16, false)).id();
+    Constraint freeze =
+        new Constraint.Freeze(Window.createOpenEnded(window.startNanos()), getCells(16));
+    Plan closure =
+        createFlight("authority", 16, false).withEffects(List.of(), List.of(freeze), List.of());
+
+    assertThat(authority.listCoveredFlights(authority.submitPlan(closure).id()))
+        .extracting(ListedPlan::id)
+        .containsExactly(flight);
+  }
+
+  @Test
   void refusesInputPastTheLimits() {
     Plan flight = createFlight("authority", 15, false);
     Constraint.Freeze freeze = new Constraint.Freeze(window, getCells(15));

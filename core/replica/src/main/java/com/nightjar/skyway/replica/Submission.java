@@ -3,6 +3,7 @@ package com.nightjar.skyway.replica;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.EncodedPlan;
+import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.FilingDeadline;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
@@ -53,6 +54,21 @@ public record Submission(
 
   /** In unit-triples and constrained cells. A smaller plan counts toward no quota of airspace. */
   private static final long MAX_UNCOUNTED_SIZE = 1000;
+
+  private static final String OUTDATED_PREFIX = "the operator's access has changed";
+
+  /** Returns the home node's refusal after a change of access above {@code authorizedVersion}. */
+  public static RequestException createOutdatedError(long authorizedVersion) {
+    return new RequestException(
+        ErrorCode.UNAVAILABLE,
+        "%s since configuration version %d, which authorized the request; this attempt is not saved"
+            .formatted(OUTDATED_PREFIX, authorizedVersion));
+  }
+
+  /** Only the code and the message of a refusal pass between nodes. */
+  public static boolean isOutdatedError(RequestException error) {
+    return String.valueOf(error.getMessage()).startsWith(OUTDATED_PREFIX);
+  }
 
   /** Creates the submission of a caller that has every scope, perhaps except authority. */
   public static Submission create(

@@ -15,11 +15,13 @@ import com.nightjar.skyway.model.Permits;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanParts;
+import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Window;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -60,9 +62,17 @@ final class ClosureCalls {
           "plan %s is no closure, expected a freeze or a capacity cap of 0", id);
     }
     Plan remaining = plan.withEffects(List.of(), listRemainingConstraints(client, plan), List.of());
-    if (!(remaining.findEnclosingWindow() instanceof Window window)) {
+    // A request cannot state an open end, and no flight is booked beyond this one.
+    long endNanos =
+        TimeUnit.SECONDS.toNanos(
+            client.readServiceTime().getEpochSecond()
+                + PlanValidator.MAX_FUTURE_SECONDS
+                + PlanValidator.MAX_PAST_SECONDS);
+    if (!(remaining.findEnclosingWindow() instanceof Window closed)
+        || closed.startNanos() >= endNanos) {
       return List.of();
     }
+    Window window = new Window(closed.startNanos(), Math.min(closed.endNanos(), endNanos));
     List<Constraint.CellConstraint> closures = Closures.listClosures(remaining);
     Airspace airspace = client.getAirspace();
     return closures.isEmpty()

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -95,7 +96,8 @@ final class FeatureReader {
       return readBytes(input, 0, maxFileBytes);
     } catch (IOException error) {
       throw RequestException.createInvalid(
-          "the file is not a valid gzip file: %s", String.valueOf(error.getMessage()));
+          "the file is not a valid gzip file: %s",
+          Objects.requireNonNullElse(error.getMessage(), "it is truncated"));
     }
   }
 

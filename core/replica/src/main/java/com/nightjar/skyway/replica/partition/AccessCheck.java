@@ -3,7 +3,6 @@ package com.nightjar.skyway.replica.partition;
 import com.nightjar.skyway.engine.EngineReader;
 import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.ConfigurationEdit;
-import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.OperatorSettings;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.Positions;
@@ -42,10 +41,7 @@ final class AccessCheck {
       return true;
     }
     if (isOutdated(submit)) {
-      throw new RequestException(
-          ErrorCode.UNAVAILABLE,
-          "the operator's access has changed since configuration version %d, which authorized the request; this attempt is not saved"
-              .formatted(submit.authorizedVersion()));
+      throw Submission.createOutdatedError(submit.authorizedVersion());
     }
     return engine.getIndexedPosition() >= submit.after()
         && !hasPendingChange(submit, ConfigurationEdit.class, MAX_PENDING_CHANGE_AGE_MICROS)

@@ -31,6 +31,7 @@ import com.nightjar.skyway.replica.PlanFilter;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadBound;
 import com.nightjar.skyway.replica.ReplicaService;
+import com.nightjar.skyway.replica.Submission;
 import com.nightjar.skyway.server.request.ReplicaCalls;
 import com.nightjar.skyway.server.request.RequestContext;
 import com.nightjar.skyway.server.security.ApiSecurity;
@@ -40,6 +41,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the replicated configuration, and the airspace that follows from it. It is thread-safe. */
@@ -262,13 +264,23 @@ public final class ConfigurationService {
     return replica.getConfiguration().getVersion();
   }
 
-  public boolean mayWithdrawAccess(String operator, long afterVersion) {
-    return replica.getConfiguration().mayWithdrawAccess(operator, afterVersion);
+  /**
+   * Yields whether this node knows a change of access that has overtaken {@code submission}. It
+   * waits for one that {@code refusal} reports, because the home node may apply it first.
+   */
+  public CompletableFuture<Boolean> awaitAccessChange(
+      Submission submission, RequestException refusal) {
+    return pollUntil(
+        () ->
+            replica
+                .getConfiguration()
+                .mayWithdrawAccess(submission.operator(), submission.authorizedVersion()),
+        Submission.isOutdatedError(refusal) ? MAX_POLL_COUNT : 0);
   }
 
   /** Completes once this node knows every change at or below {@code position}. */
   public CompletableFuture<Configuration> awaitConfiguration(long position) {
-    return awaitPosition(position, MAX_POLL_COUNT).thenApply(_ -> replica.getConfiguration());
+    return awaitPosition(position).thenApply(_ -> replica.getConfiguration());
   }
 
   /** Returns the rules of the latest version. After a change, it takes milliseconds once. */
@@ -322,23 +334,32 @@ public final class ConfigurationService {
     return bound.mode() == ReadBound.Mode.LATEST
         ? calls
             .awaitPosition(context, PlanFilter.ALL, Positions.ORIGIN, bound)
-            .thenCompose(result -> awaitPosition(result.through(), MAX_POLL_COUNT))
-        : awaitPosition(context.session(), MAX_POLL_COUNT);
+            .thenCompose(result -> awaitPosition(result.through()))
+        : awaitPosition(context.session());
   }
 
-  private CompletableFuture<Long> awaitPosition(long position, int remainingCount) {
-    long through = replica.getConfigurationThrough();
-    if (through >= position) {
-      return CompletableFuture.completedFuture(through);
-    }
-    if (remainingCount == 0) {
-      throw new RequestException(
-          ErrorCode.UNAVAILABLE,
-          "the node does not yet know the configuration at position "
-              + Positions.formatPosition(position));
+  private CompletableFuture<Long> awaitPosition(long position) {
+    return pollUntil(() -> replica.getConfigurationThrough() >= position, MAX_POLL_COUNT)
+        .thenApply(isKnown -> {
+          if (!isKnown) {
+            throw new RequestException(
+                ErrorCode.UNAVAILABLE,
+                "the node does not yet know the configuration at position "
+                    + Positions.formatPosition(position));
+          }
+          return replica.getConfigurationThrough();
+        });
+  }
+
+  /** Yields whether {@code condition} held within {@code remainingCount} further polls. */
+  private static CompletableFuture<Boolean> pollUntil(
+      BooleanSupplier condition, int remainingCount) {
+    boolean isMet = condition.getAsBoolean();
+    if (isMet || remainingCount == 0) {
+      return CompletableFuture.completedFuture(isMet);
     }
     return new CompletableFuture<Integer>()
         .completeOnTimeout(remainingCount - 1, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)
-        .thenCompose(count -> awaitPosition(position, count));
+        .thenCompose(count -> pollUntil(condition, count));
   }
 }

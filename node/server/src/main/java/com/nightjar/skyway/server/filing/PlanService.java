@@ -189,18 +189,22 @@ public final class PlanService {
     return RemovedPlans.recoverFrom(
         ErrorCode.UNAVAILABLE,
         replica.submitPlan(submission, context.executor()),
-        refusal -> {
-          long version = configurations.getVersion();
-          // A suspension also restricts the plan's content, which is not checked again here.
-          if (!configurations.mayWithdrawAccess(
-                  submission.operator(), submission.authorizedVersion())
-              || configurations.isSuspended(submission.operator())) {
-            return Failures.createFailedFuture(refusal);
-          }
-          context.caller().accessCheck().run();
-          return flushAfter(
-              sendAuthorizedSubmission(context, submission.withAuthorizedVersion(version)));
-        });
+        refusal ->
+            configurations
+                .awaitAccessChange(submission, refusal)
+                .thenComposeAsync(
+                    hasChanged -> {
+                      long version = configurations.getVersion();
+                      // A suspension also restricts the plan's content, which is not checked again.
+                      if (!hasChanged || configurations.isSuspended(submission.operator())) {
+                        return Failures.createFailedFuture(refusal);
+                      }
+                      context.caller().accessCheck().run();
+                      return flushAfter(
+                          sendAuthorizedSubmission(
+                              context, submission.withAuthorizedVersion(version)));
+                    },
+                    context.executor()));
   }
 
   /** Starts the checks that need a read, or returns null if the plan needs none. */

@@ -11,6 +11,7 @@ import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.replica.Submission;
 import com.nightjar.skyway.replica.TimeAgreement;
 import com.nightjar.skyway.server.cluster.SecurityFiles;
 import com.nightjar.skyway.server.cluster.TokenKeys;
@@ -22,6 +23,8 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -201,6 +204,25 @@ final class FinalRefusalTest {
           if (submission.authorizedVersion() == 0) {
             server.getReplica().savePlan(revocation);
             throw new RequestException(ErrorCode.UNAVAILABLE, "the access has changed");
+          }
+        });
+
+    assertThat(acme.submitPlan(FLIGHT).status()).isEqualTo(PlanStatus.ADMITTED);
+  }
+
+  @Test
+  void awaitsTheChangeOfAccessThatTheHomeNodeHasAppliedFirst() throws Exception {
+    Plan revocation =
+        new ConfigurationChange(
+                0, OperatorSettings.createDefault("acme").withAccess(false, Instant.EPOCH))
+            .toPlan("admin", "access");
+    server
+        .getReplica()
+        .interceptSubmissions(submission -> {
+          if (submission.authorizedVersion() == 0) {
+            CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS)
+                .execute(() -> server.getReplica().savePlan(revocation));
+            throw Submission.createOutdatedError(0);
           }
         });
 

@@ -116,6 +116,7 @@ The two `recovery-model-*.patch` files are separate changes to the C++ model of 
 | | [console](console.md) | How does the console work without libraries or outside network? |
 | Measurement | [baseline](baseline.md) | What did the first working version reach? |
 | | [fault-runs](fault-runs.md) | Which black-box fault runs were made, and how much do they show? |
+| | [one-machine-runs](one-machine-runs.md) | What does release 0.4.0 reach on one machine, with every answer checked? |
 | | [failure-and-zone-runs](failure-and-zone-runs.md) | What did 0.1.0 measure under failures and zone policies? |
 | | [workloads](workloads.md) | What makes generated traffic realistic? |
 | | [isolation-benchmark](isolation-benchmark.md) | Does one operator slow the others, and what limits its largest plans? |

@@ -96,6 +96,8 @@ public final class ConnectionOptions {
       description = "Use only the given endpoints, and not the other nodes of the topology.")
   private boolean isDiscoveryDisabled;
 
+  // Off by default, because a new flight must stay out of zones whose plans may be lost. Use it
+  // after a salvage, to restore the flights that were admitted before. See journal/salvage.md.
   @Option(
       names = "--resent",
       description = "The flights were filed before a salvage, and may enter damaged zones.")

@@ -56,6 +56,8 @@ final class InitCommand implements Callable<Integer> {
           "A workload's plans.jsonl, whose traffic is used to balance the shards and partitions.")
   private @Nullable Path sampleFile;
 
+  // Off by default, because it disables all authentication. It saves the setup of certificates and
+  // tokens, so use it for tests on a private network. See journal/safe-defaults.md.
   @Option(
       names = "--insecure",
       description =

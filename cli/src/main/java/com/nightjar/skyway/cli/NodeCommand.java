@@ -108,7 +108,7 @@ final class NodeCommand implements Callable<Integer> {
   private @Nullable Integer warmUpSeconds;
 
   // Off by default because it only adds latency. It emulates distant regions on one machine without
-  // root. See journal/peer-transport.md.
+  // root, so use it for tests there. See journal/peer-transport.md.
   @Option(
       names = "--link-delays",
       paramLabel = "FILE",

@@ -102,7 +102,7 @@ final class LayoutCalls {
     return LayoutEdit.findHandover(configuration, layouts.current().id().toString()) != null;
   }
 
-  /** Returns whether {@code node}, which has completed a change, completed a rival of this one. */
+  /** Returns whether {@code node}, which has completed a change, completed a different one. */
   boolean isSuccessorAbandoned(ClusterLayouts layouts, Topology.Node node) {
     return LayoutEdit.isAbandoned(
         client

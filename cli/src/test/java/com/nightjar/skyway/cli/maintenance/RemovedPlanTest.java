@@ -82,9 +82,9 @@ class RemovedPlanTest extends ArchiveFixture {
 
   @Test
   void emptyNodeAndReshardedClusterRepeatVerdictsOfRemovedPlans() throws Exception {
-    List<DecidedPlan> rivals = new ArrayList<>();
+    List<DecidedPlan> conflictingPlans = new ArrayList<>();
     for (int index = 0; index < 20_000; index++) {
-      rivals.add(
+      conflictingPlans.add(
           history.addPlan(
               66, changeOperator(createFlight("rival " + index, 0, createWindow(45)), "rival")));
     }
@@ -98,7 +98,7 @@ class RemovedPlanTest extends ArchiveFixture {
       source.nodes.startNode("r2-0");
       source.nodes.waitUntilHealthy();
 
-      assertRepeatsExclusions(source, rivals);
+      assertRepeatsExclusions(source, conflictingPlans);
     }
     runCommand(
         0,
@@ -109,12 +109,12 @@ class RemovedPlanTest extends ArchiveFixture {
         "--output=" + directory.resolve("target/cluster"),
         "--output-data-root=" + directory.resolve("target/data"));
     try (TestCluster target = new TestCluster(directory.resolve("target"), token)) {
-      assertRepeatsExclusions(target, rivals);
+      assertRepeatsExclusions(target, conflictingPlans);
     }
   }
 
   @Test
-  void resendNamesCurrentAmendmentAndHidesRivalEmergency() throws Exception {
+  void resendNamesCurrentAmendmentAndHidesOtherOperatorEmergency() throws Exception {
     Plan flight = createFlight("preempted", 3, createWindow(60));
     PlanId flightId = history.addPlan(66, flight).getId();
     history.addPlan(
@@ -153,14 +153,15 @@ class RemovedPlanTest extends ArchiveFixture {
     }
   }
 
-  private void assertRepeatsExclusions(TestCluster cluster, List<DecidedPlan> rivals)
+  private void assertRepeatsExclusions(TestCluster cluster, List<DecidedPlan> conflictingPlans)
       throws IOException {
-    try (SkywayClient rival = connectAs(cluster, "rival", Scope.PLANS);
+    try (SkywayClient otherOperatorClient = connectAs(cluster, "rival", Scope.PLANS);
         SkywayClient owner = connectAs(cluster, "acme", Scope.PLANS)) {
-      for (int index = rivals.size() - 1; index >= 0; index -= 499) {
-        SubmitAnswer answer = rival.submitPlan(rivals.get(index).plan().decodePlan());
+      for (int index = conflictingPlans.size() - 1; index >= 0; index -= 499) {
+        SubmitAnswer answer =
+            otherOperatorClient.submitPlan(conflictingPlans.get(index).plan().decodePlan());
         assertThat(answer.position())
-            .isEqualTo(Positions.formatPosition(rivals.get(index).position()));
+            .isEqualTo(Positions.formatPosition(conflictingPlans.get(index).position()));
         assertThat(answer.conflict().core()).containsExactly(PlanId.REDACTED);
       }
       assertThat(owner.submitPlan(excluded.plan().decodePlan()).conflict().core())

@@ -83,10 +83,10 @@ final class SalvageTest {
                     Duration.ofSeconds(2), Duration.ofSeconds(2)))) {
       checkKeptPlans(successor.client, crossing, kept, healthy);
       assertThat(successor.client.confirmClearance(healthy.id()).cleared()).isTrue();
-      Plan rival = createFlight("rival", 1, damagedCell);
+      Plan conflictingPlan = createFlight("rival", 1, damagedCell);
       for (ThrowingCallable call :
           List.<ThrowingCallable>of(
-              () -> client.submitPlan(rival), () -> client.confirmClearance(kept.id()))) {
+              () -> client.submitPlan(conflictingPlan), () -> client.confirmClearance(kept.id()))) {
         assertThatThrownBy(call)
             .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE)
             .hasMessageContaining("damaged zone");
@@ -100,7 +100,8 @@ final class SalvageTest {
       assertThat(runCommand(0, "config", "show", clusterOption, "--no-session"))
           .contains("damaged zones: 1 former partition");
       runCommand(0, "config", "release-zones", clusterOption, "--no-session");
-      assertThat(successor.client.submitPlan(rival).status()).isEqualTo(PlanStatus.EXCLUDED);
+      assertThat(successor.client.submitPlan(conflictingPlan).status())
+          .isEqualTo(PlanStatus.EXCLUDED);
       assertThat(successor.client.confirmClearance(kept.id()).cleared()).isTrue();
     }
   }

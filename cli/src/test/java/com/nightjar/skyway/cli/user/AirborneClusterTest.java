@@ -43,7 +43,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class AirborneClusterTest {
   private static SecureCluster cluster;
   private static SkywayClient acme;
-  private static SkywayClient rival;
+  private static SkywayClient otherOperatorClient;
   private static SkywayClient authority;
 
   private final long nowSeconds = Instant.now().getEpochSecond();
@@ -52,13 +52,13 @@ class AirborneClusterTest {
   static void startCluster(@TempDir Path directory) throws Exception {
     cluster = new SecureCluster(directory, 2);
     acme = SkywayClient.connect(cluster.createConfig("acme", 0));
-    rival = SkywayClient.connect(cluster.createConfig("rival", 1));
+    otherOperatorClient = SkywayClient.connect(cluster.createConfig("rival", 1));
     authority = SkywayClient.connect(cluster.createConfig("authority", 4));
   }
 
   @AfterAll
   static void stopCluster() throws InterruptedException {
-    List.of(acme, rival, authority).forEach(SkywayClient::close);
+    List.of(acme, otherOperatorClient, authority).forEach(SkywayClient::close);
     cluster.nodes.stopAllNodes();
   }
 
@@ -256,17 +256,19 @@ class AirborneClusterTest {
   @Test
   void contingencyKeepsNewPlansOutOfFullCell() {
     PlanId flight = submitAdmitted(acme, createFlight("acme", "a", 31, -120, 100));
-    PlanId rivalFlight = submitAdmitted(rival, createFlight("rival", "b", 31.005, -60, 120));
+    PlanId otherOperatorFlight =
+        submitAdmitted(otherOperatorClient, createFlight("rival", "b", 31.005, -60, 120));
     Constraint.Freeze freeze = new Constraint.Freeze(createWindow(0, 600), getCells(31.005));
     Plan declaration = Contingencies.createDeclaration("acme", "stray", flight, freeze);
 
     PlanId id = submitAdmitted(acme, declaration);
 
-    assertThat(findFailedRule(rival, createFlight("rival", "c", 31.005, 300, 400)))
+    assertThat(findFailedRule(otherOperatorClient, createFlight("rival", "c", 31.005, 300, 400)))
         .isEqualTo(Rule.FREEZE);
-    assertThat(rival.readPlan(rivalFlight).active()).isTrue();
+    assertThat(otherOperatorClient.readPlan(otherOperatorFlight).active()).isTrue();
     assertThatThrownBy(() ->
-            rival.submitPlan(Contingencies.createDeclaration("rival", "stray", flight, freeze)))
+            otherOperatorClient.submitPlan(
+                Contingencies.createDeclaration("rival", "stray", flight, freeze)))
         .hasMessageContaining("another operator's plan");
     assertThatThrownBy(() -> acme.submitPlan(declaration.withOptions(Plan.Options.DEFAULT)))
         .hasMessageContaining("scope constraints");

@@ -106,8 +106,8 @@ class CertificateClusterTest {
   }
 
   @Test
-  void operatorLearnsNoRivalFlight() throws IOException {
-    PlanId rivalFlight = authority.submitPlan(createFlight("authority", "a", 12, 3)).id();
+  void operatorLearnsNoOtherOperatorFlight() throws IOException {
+    PlanId otherOperatorFlight = authority.submitPlan(createFlight("authority", "a", 12, 3)).id();
     try (SkywayClient acme = SkywayClient.connect(cluster.createConfig("acme", 0))) {
       PlanId excluded = acme.submitPlan(createFlight("acme", "b", 12, 2)).id();
       PlanId admitted = acme.submitPlan(createFlight("acme", "c", 12, 1)).id();
@@ -119,7 +119,8 @@ class CertificateClusterTest {
               acme.readJson("/v1/plans/" + admitted + "/certificate", CertificateAnswer.class)
                   .related())
           .isNull();
-      assertThatThrownBy(() -> readOrder(acme, rivalFlight)).isInstanceOf(RequestException.class);
+      assertThatThrownBy(() -> readOrder(acme, otherOperatorFlight))
+          .isInstanceOf(RequestException.class);
     }
   }
 

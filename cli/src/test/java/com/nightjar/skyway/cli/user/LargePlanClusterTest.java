@@ -211,8 +211,8 @@ class LargePlanClusterTest {
                 .findValue("worst_case_units")
                 .asInt())
         .isEqualTo(4);
-    Plan rival = answer.plan().withReference("rival");
-    SubmitAnswer exclusion = client.submitPlan(rival);
+    Plan conflictingPlan = answer.plan().withReference("rival");
+    SubmitAnswer exclusion = client.submitPlan(conflictingPlan);
     assertThat(exclusion.conflict().core()).containsExactly(answer.verdict().id());
     assertThat(
             client
@@ -220,7 +220,7 @@ class LargePlanClusterTest {
                 .path("summary")
                 .asText())
         .contains("8 units");
-    assertThat(client.findAlternatives(rival, Duration.ofMinutes(5)).delay()).isNull();
+    assertThat(client.findAlternatives(conflictingPlan, Duration.ofMinutes(5)).delay()).isNull();
   }
 
   private static void assertOnePlan(Plan plan, SubmitAnswer answer) {

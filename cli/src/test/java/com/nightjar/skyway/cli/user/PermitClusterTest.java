@@ -157,8 +157,9 @@ class PermitClusterTest extends AbstractFlightClusterTest {
     assertThat(runAsAuthority("flights", "--under=" + closure).output())
         .contains("N123AB", "+1 555 0100");
     assertThat(cluster.runAs("rival", "flights", "--under=" + closure).output()).isEmpty();
-    try (SkywayClient rival = SkywayClient.connect(cluster.createConfig("rival", 0))) {
-      List<ListedPlan> visible = rival.listAreaHistory(getCells(14), window, false);
+    try (SkywayClient otherOperatorClient =
+        SkywayClient.connect(cluster.createConfig("rival", 0))) {
+      List<ListedPlan> visible = otherOperatorClient.listAreaHistory(getCells(14), window, false);
       assertThat(visible).hasSizeGreaterThan(1);
       assertThat(new String(ResponseJson.formatResponse(visible), StandardCharsets.UTF_8))
           .doesNotContain("N123AB", "555 0100");

@@ -170,21 +170,23 @@ class SecureClusterTest {
   @Test
   void hidesAnotherOperatorsFlight() throws Exception {
     try (SkywayClient owner = SkywayClient.connect(cluster.createConfig("owner", 0));
-        SkywayClient rival = SkywayClient.connect(cluster.createConfig("rival", 1))) {
+        SkywayClient otherOperatorClient = SkywayClient.connect(cluster.createConfig("rival", 1))) {
       SubmitAnswer secret = owner.submitPlan(createFlight("owner", "secret", 13, 4, false));
-      SubmitAnswer excluded = rival.submitPlan(createFlight("rival", "blocked", 13, 1, false));
+      SubmitAnswer excluded =
+          otherOperatorClient.submitPlan(createFlight("rival", "blocked", 13, 1, false));
       String secretId = secret.id().toString();
 
       assertThat(excluded.conflict().core()).containsExactly(PlanId.REDACTED);
       assertThat(cluster.runAs("rival", "explain", "--json", excluded.id().toString()).output())
           .contains("redacted")
           .doesNotContain("owner", "secret", secretId);
-      assertThat(rival.listPlans(null, 100, true).plans())
+      assertThat(otherOperatorClient.listPlans(null, 100, true).plans())
           .singleElement()
           .matches(listed -> listed.id().equals(excluded.id()));
       assertThat(
-              catchThrowable(
-                  () -> rival.submitPlan(Plan.ofCancellation("rival", "c", List.of(secret.id())))))
+              catchThrowable(() ->
+                  otherOperatorClient.submitPlan(
+                      Plan.ofCancellation("rival", "c", List.of(secret.id())))))
           .hasMessageContaining("another operator");
       for (String command :
           List.of(

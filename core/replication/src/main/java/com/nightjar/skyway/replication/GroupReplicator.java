@@ -459,7 +459,7 @@ final class GroupReplicator implements Replicator {
         votes.applyReport(stream, streamReport);
         fences.applyReport(stream, streamReport);
       }
-      recovery.recordAnswer(link);
+      recovery.recordResponse(link);
       proxies.recordReport(link);
     }
     for (FetchRequest request : frame.requests()) {

@@ -12,12 +12,12 @@ final class Proxies {
   private static final class Acquisition {
     final long suspendedIncarnation;
     final long ownIncarnation;
-    final @Nullable Answer[] answers;
+    final @Nullable RecoveryResponse[] answers;
 
     Acquisition(MemberState member, int peer) {
       suspendedIncarnation = member.incarnations[peer];
       ownIncarnation = member.ownIncarnation;
-      answers = new Answer[member.memberCount];
+      answers = new RecoveryResponse[member.memberCount];
     }
   }
 
@@ -52,13 +52,13 @@ final class Proxies {
       return;
     }
     for (int peer : MemberMasks.listMembers(pendingMask)) {
-      @Nullable Answer[] answers = getAcquisition(peer).answers;
-      Answer previous = answers[link.peer];
+      @Nullable RecoveryResponse[] answers = getAcquisition(peer).answers;
+      RecoveryResponse previous = answers[link.peer];
       if (previous != null && previous.isCurrent(peers)) {
         previous.lowerTails();
       } else if (report.streams().stream().allMatch(stream -> stream.fences().isEmpty())) {
         // A voter never copies a fence or limit, so it cannot catch up with a report that has one.
-        answers[link.peer] = new Answer(link);
+        answers[link.peer] = new RecoveryResponse(link);
       }
     }
   }
@@ -69,7 +69,7 @@ final class Proxies {
       return;
     }
     for (int peer : MemberMasks.listMembers(pendingMask)) {
-      if (1 + countSatisfiedAnswers(getAcquisition(peer)) >= member.majority) {
+      if (1 + countSatisfiedResponses(getAcquisition(peer)) >= member.majority) {
         member.proxyMask = MemberMasks.addMember(member.proxyMask, peer);
         member.changeCount++;
       }
@@ -96,9 +96,9 @@ final class Proxies {
     return coveredMask != MemberMasks.createFullMask(member.memberCount);
   }
 
-  private int countSatisfiedAnswers(Acquisition acquisition) {
+  private int countSatisfiedResponses(Acquisition acquisition) {
     int count = 0;
-    for (Answer answer : acquisition.answers) {
+    for (RecoveryResponse answer : acquisition.answers) {
       if (answer != null
           && answer.isCurrent(peers)
           && answer.refreshSatisfaction(streams, clock.getNowMicros())) {

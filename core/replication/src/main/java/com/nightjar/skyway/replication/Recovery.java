@@ -11,9 +11,9 @@ import org.jspecify.annotations.Nullable;
  * Decides when a started member may vote. A rolled-back disk looks like a good one, so every start
  * recovers (Michael et al., "Recovering Shared Objects Without Stable Storage", DISC 2017).
  *
- * <p>A peer's {@link Answer} starts at a report that it sent after it had stored this member's
- * incarnation. The member catches up with a {@link RecoveryQuorum} of answers, completes its plan
- * store, syncs its witness mark, and then votes.
+ * <p>A peer's {@link RecoveryResponse} starts at a report that it sent after it had stored this
+ * member's incarnation. The member catches up with a {@link RecoveryQuorum} of answers, completes
+ * its plan store, syncs its witness mark, and then votes.
  */
 final class Recovery {
 
@@ -26,7 +26,7 @@ final class Recovery {
   private final List<StreamReplica> streams;
   private final ListenerQueue events;
   private final RecoveryMessage message;
-  private final @Nullable Answer[] answers;
+  private final @Nullable RecoveryResponse[] answers;
   private final long firstStartDeadlineMicros;
 
   private long startedAtMicros;
@@ -49,7 +49,7 @@ final class Recovery {
     this.message = new RecoveryMessage(config.memberNames());
 
     this.firstStartDeadlineMicros = config.recovery().firstStartDeadlineMicros();
-    this.answers = new Answer[member.memberCount];
+    this.answers = new RecoveryResponse[member.memberCount];
   }
 
   /** Starts again with an incarnation above every known one. */
@@ -66,15 +66,15 @@ final class Recovery {
     startedAtMicros = clock.getNowMicros();
   }
 
-  void recordAnswer(PeerLink link) {
+  void recordResponse(PeerLink link) {
     // The members that answer also set the clock, so each must have given a clock sample.
     if (member.hasRecoveryQuorum
         || link.getReport().storedIncarnation() != member.ownIncarnation
         || !link.delay.hasSample()) {
       return;
     }
-    Answer previous = answers[link.peer];
-    Answer latest = new Answer(link);
+    RecoveryResponse previous = answers[link.peer];
+    RecoveryResponse latest = new RecoveryResponse(link);
     if (previous != null && previous.isCurrent(peers) && hasSameRole(previous, latest)) {
       previous.lowerTails();
     } else {
@@ -134,7 +134,7 @@ final class Recovery {
   private boolean hasRun() {
     return hasPromise()
         || (!member.isSuccessor
-            && new RecoveryQuorum(member, listAnswers(_ -> true)).getLostDataMask() != 0);
+            && new RecoveryQuorum(member, listResponses(_ -> true)).getLostDataMask() != 0);
   }
 
   /** Returns whether this member, or any peer that it has heard, has promised a ballot. */
@@ -154,7 +154,7 @@ final class Recovery {
       return "syncing the log";
     }
     if (!member.hasRecoveryQuorum) {
-      RecoveryQuorum quorum = new RecoveryQuorum(member, listReachableAnswers());
+      RecoveryQuorum quorum = new RecoveryQuorum(member, listReachableResponses());
       if (quorum.hasMajority() && !member.hasClockQuorum) {
         return message.describeAnswers(quorum) + RecoveryMessage.DIFFERENT_CLOCKS;
       }
@@ -175,7 +175,7 @@ final class Recovery {
   }
 
   /** A report supports a quorum only with the logs that the peer had in that role. */
-  private boolean hasSameRole(Answer first, Answer second) {
+  private boolean hasSameRole(RecoveryResponse first, RecoveryResponse second) {
     return first.report.isVoting() == second.report.isVoting()
         && first.report.recovery().isWitness() == second.report.recovery().isWitness()
         && first.report.recovery().isUnused() == second.report.recovery().isUnused()
@@ -191,7 +191,8 @@ final class Recovery {
 
   private boolean completeQuorum() {
     long now = clock.getNowMicros();
-    List<Answer> satisfied = listAnswers(answer -> answer.refreshSatisfaction(streams, now));
+    List<RecoveryResponse> satisfied =
+        listResponses(answer -> answer.refreshSatisfaction(streams, now));
     RecoveryQuorum quorum = new RecoveryQuorum(member, satisfied);
     if (quorum.hasVoterQuorum() || quorum.hasVoterAfterPause()) {
       return true;
@@ -206,7 +207,7 @@ final class Recovery {
     }
     if (quorum.hasResumedQuorum()
         && now - startedAtMicros >= RESUMPTION_DELAY_MICROS
-        && satisfied.containsAll(listReachableAnswers())
+        && satisfied.containsAll(listReachableResponses())
         && isQuorumConfirmed(satisfied, RecoveryQuorum::hasResumedQuorum)) {
       return true;
     }
@@ -217,31 +218,32 @@ final class Recovery {
    * Returns whether the senders of a quorum all ran at one instant at which their answers were
    * satisfied. All then held this incarnation, so every later recovery learns of it.
    */
-  private boolean isQuorumConfirmed(List<Answer> satisfied, Predicate<RecoveryQuorum> isQuorum) {
+  private boolean isQuorumConfirmed(
+      List<RecoveryResponse> satisfied, Predicate<RecoveryQuorum> isQuorum) {
     return satisfied.isEmpty()
         || satisfied.stream()
-            .mapToLong(Answer::getSatisfiedAtMicros)
-            .mapToObj(micros -> listAnswers(answer -> answer.isConfirmedAt(micros)))
+            .mapToLong(RecoveryResponse::getSatisfiedAtMicros)
+            .mapToObj(micros -> listResponses(answer -> answer.isConfirmedAt(micros)))
             .anyMatch(confirmed -> isQuorum.test(new RecoveryQuorum(member, confirmed)));
   }
 
   /** Makes the highest plan store the start of the group's history, as the logs may lack it. */
-  private void adoptHighestStore(List<Answer> quorum) {
+  private void adoptHighestStore(List<RecoveryResponse> quorum) {
     long position = Math.max(member.originPosition, member.releasedPosition);
-    for (Answer answer : quorum) {
+    for (RecoveryResponse answer : quorum) {
       position = Math.max(position, answer.link.getReport().releasedPosition());
     }
     member.originPosition = position;
   }
 
-  private List<Answer> listReachableAnswers() {
-    return listAnswers(answer -> answer.link.isReachable(clock.getNowMicros()));
+  private List<RecoveryResponse> listReachableResponses() {
+    return listResponses(answer -> answer.link.isReachable(clock.getNowMicros()));
   }
 
   /** Returns the answers of the peers' current incarnations that {@code filter} accepts. */
-  private List<Answer> listAnswers(Predicate<Answer> filter) {
-    List<Answer> selected = new ArrayList<>();
-    for (Answer answer : answers) {
+  private List<RecoveryResponse> listResponses(Predicate<RecoveryResponse> filter) {
+    List<RecoveryResponse> selected = new ArrayList<>();
+    for (RecoveryResponse answer : answers) {
       if (answer != null && answer.isCurrent(peers) && filter.test(answer)) {
         selected.add(answer);
       }

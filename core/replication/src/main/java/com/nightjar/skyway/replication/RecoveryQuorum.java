@@ -21,11 +21,11 @@ final class RecoveryQuorum {
   private boolean isFirstStartBlocked;
   private boolean hasFirstStartExpired;
 
-  RecoveryQuorum(MemberState member, List<Answer> answers) {
+  RecoveryQuorum(MemberState member, List<RecoveryResponse> answers) {
     this.member = member;
     absentMask = member.absentMask;
     addMember(member.memberIndex, false, member.createRecoveryReport());
-    for (Answer answer : answers) {
+    for (RecoveryResponse answer : answers) {
       addMember(answer.link.peer, answer.report.isVoting(), answer.report.recovery());
       proxyMask |= answer.getProxyMask(member);
       // An absence ends without a new incarnation, so one member's view of it may be outdated.

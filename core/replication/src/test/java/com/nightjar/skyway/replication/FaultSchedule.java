@@ -66,7 +66,7 @@ final class FaultSchedule {
     long endMicros = group.getNowMicros() + durationMicros;
     long maxGapMicros = 100_000L << random.nextInt(5);
     while (group.getNowMicros() < endMicros) {
-      applyFault(enabledFaults.get(random.nextInt(enabledFaults.size())), pickMember());
+      applyFault(enabledFaults.get(random.nextInt(enabledFaults.size())), selectMember());
       group.runFor(random.nextLong(maxGapMicros));
     }
   }
@@ -80,7 +80,7 @@ final class FaultSchedule {
     group.startAllMembers();
   }
 
-  private SimulatedMember pickMember() {
+  private SimulatedMember selectMember() {
     return group.getMember(random.nextInt(memberCount));
   }
 
@@ -99,7 +99,7 @@ final class FaultSchedule {
       case REFUSED_CONNECTIONS -> reportRefusedConnections();
       case RESTART_WITH_MINORITY_DOWN -> {
         for (int count = (memberCount - 1) / 2; count > 0; count--) {
-          pickMember().crashProcess();
+          selectMember().crashProcess();
         }
         group.runFor(random.nextLong(SimulatedGroup.SECOND_MICROS));
         reportRefusedConnections();
@@ -120,7 +120,7 @@ final class FaultSchedule {
       case PARTITION -> partitionGroup();
       case BREAK_LINKS -> {
         for (int count = 0; count < memberCount; count++) {
-          network.isBlocked[pickMember().index][pickMember().index] = true;
+          network.isBlocked[selectMember().index][selectMember().index] = true;
         }
       }
       case UNRELIABLE_LINKS -> {
@@ -166,7 +166,7 @@ final class FaultSchedule {
       group.runFor(step == 0 ? 60_000 : random.nextLong(2 * stepMicros));
       if (random.nextInt(4) == 0) {
         applyFault(
-            FAULTS_DURING_FENCE.get(random.nextInt(FAULTS_DURING_FENCE.size())), pickMember());
+            FAULTS_DURING_FENCE.get(random.nextInt(FAULTS_DURING_FENCE.size())), selectMember());
       }
     }
     group.network.extraDelayMicros = (_, _) -> 0;
@@ -222,7 +222,7 @@ final class FaultSchedule {
     }
     Map<SimulatedMember, SimulatedDisk> disks = new LinkedHashMap<>();
     while (disks.size() <= memberCount / 2) {
-      SimulatedMember member = pickMember();
+      SimulatedMember member = selectMember();
       member.crashProcess();
       disks.put(member, member.disk);
     }

@@ -83,6 +83,8 @@ final class FeaturesCommand implements Callable<Integer> {
   @Option(names = "--summary", paramLabel = "FILE", description = "Writes the timings as JSON.")
   private @Nullable Path summaryFile;
 
+  // Off by default, because users also wait for a command's JVM. Use it to measure the calls alone.
+  // See journal/daily-calls.md.
   @Option(
       names = "--in-process",
       description = "Runs the commands in this process, which omits the start of their JVM.")

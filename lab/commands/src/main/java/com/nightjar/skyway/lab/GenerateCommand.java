@@ -5,7 +5,6 @@ import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.ReferenceNetwork;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.workload.GeneratedWorkload;
-import com.nightjar.skyway.workload.MergedWorkload;
 import com.nightjar.skyway.workload.Part;
 import com.nightjar.skyway.workload.Workload;
 import com.nightjar.skyway.workload.WorkloadFiles;

@@ -37,6 +37,8 @@ final class LaunchOptions {
       description = "The first of three loopback ports for each region. Default: ${DEFAULT-VALUE}.")
   private int firstPort;
 
+  // Off by default, because an unchecked result is no evidence. It saves the time of the check, so
+  // use it while profiling. See journal/load-and-verification.md.
   @Option(
       names = "--no-verify",
       description =

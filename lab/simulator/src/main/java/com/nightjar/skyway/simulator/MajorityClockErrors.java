@@ -112,7 +112,7 @@ final class MajorityClockErrors {
     for (int metro = 0; metro < SmallAirspace.METRO_COUNT; metro++) {
       CellSet cells = CellSet.of(cluster.getAirspace().getCell(metro, 0));
       VALID_END_OFFSETS_SECONDS.forEach(
-          offsetSeconds -> probes.submitFlight(cluster.pickNode(), cells, offsetSeconds));
+          offsetSeconds -> probes.submitFlight(cluster.selectRandomNode(), cells, offsetSeconds));
       requireRefusal(cells);
     }
     loop.runFor(SECOND_MICROS);
@@ -139,7 +139,7 @@ final class MajorityClockErrors {
   private void requireRefusal(CellSet cells) {
     long deadlineMicros = loop.getNowMicros() + SimulatedCluster.PROGRESS_TIMEOUT_MICROS;
     while (true) {
-      History.Exchange<?, ?> exchange = probes.submitFlight(cluster.pickNode(), cells, -20);
+      History.Exchange<?, ?> exchange = probes.submitFlight(cluster.selectRandomNode(), cells, -20);
       loop.runUntil(exchange::isAnswered, 15 * SECOND_MICROS);
       if (exchange.error != null && exchange.error.getCode() == ErrorCode.INVALID_REQUEST) {
         return;

@@ -60,18 +60,19 @@ final class RandomClients {
       } else if (kind < 20) {
         sendRead(client);
       } else if (kind < 25 && !sentPlans.isEmpty()) {
-        sendPlan(client, sentPlans.get(random.nextInt(sentPlans.size())), cluster.pickNode(), 1);
+        sendPlan(
+            client, sentPlans.get(random.nextInt(sentPlans.size())), cluster.selectRandomNode(), 1);
       } else if (kind < 27 && hasFutureSessions) {
         long session =
             Positions.createPosition(cluster.getUnixMicros() + random.nextLong(7_000_000), 0);
         history.submitPlan(
-            pickLocalNode(client), plans.createPlan(client, List.of()), session, 2000, _ -> {});
+            selectLocalNode(client), plans.createPlan(client, List.of()), session, 2000, _ -> {});
       } else {
         Plan plan = plans.createPlan(client, acknowledgedIds);
         sentPlans.add(plan);
-        sendPlan(client, plan, pickLocalNode(client), 1);
+        sendPlan(client, plan, selectLocalNode(client), 1);
         if (kind < 35) {
-          sendPlan(client, plan, cluster.pickNode(), 1);
+          sendPlan(client, plan, cluster.selectRandomNode(), 1);
         }
       }
     }
@@ -102,14 +103,17 @@ final class RandomClients {
               acknowledgedIds.add(acknowledgement.id());
             }
           } else if (attemptNumber < MAX_ATTEMPT_COUNT && !isStopped && random.nextBoolean()) {
-            sendPlan(client, plan, cluster.pickNode(), attemptNumber + 1);
+            sendPlan(client, plan, cluster.selectRandomNode(), attemptNumber + 1);
           }
         });
   }
 
-  /** Checks a change, or files it, at times with a copy or a rival of the same base version. */
+  /**
+   * Checks a change, or files it, at times with a copy or a conflicting change of the same base
+   * version.
+   */
   private void sendChange(int client, RandomChanges source) {
-    SimulatedNode node = cluster.pickNode();
+    SimulatedNode node = cluster.selectRandomNode();
     long baseVersion = history.readConfiguration(node).getVersion();
     Plan change = source.createChange(client, baseVersion);
     EncodedPlan encoded = PlanCodec.encodePlan(change, cluster.getAirspace().getAirspace());
@@ -128,7 +132,7 @@ final class RandomClients {
       sendPlan(
           client,
           choice == 2 ? change : source.createChange(client, baseVersion),
-          cluster.pickNode(),
+          cluster.selectRandomNode(),
           1);
     }
   }
@@ -158,14 +162,14 @@ final class RandomClients {
               sentPlans.isEmpty()
                   ? new Query.State()
                   : new Query.PlanById(
-                      PlanCodec.encodePlan(pickRecentPlan(), cluster.getAirspace().getAirspace())
+                      PlanCodec.encodePlan(selectRecentPlan(), cluster.getAirspace().getAirspace())
                           .id());
           case 6 ->
               sentPlans.isEmpty()
                   ? new Query.State()
                   : new Query.Listing(
                       random.nextBoolean()
-                          ? new PlanFilter.ByLabel("operator", pickRecentPlan().reference())
+                          ? new PlanFilter.ByLabel("operator", selectRecentPlan().reference())
                           : new PlanFilter.InArea(plans.createCells(client), plans.createWindow(8)),
                       Positions.ORIGIN,
                       Long.MAX_VALUE,
@@ -179,7 +183,7 @@ final class RandomClients {
       query = new Query.StoredPlan(id);
     }
     history.runQuery(
-        cluster.pickNode(),
+        cluster.selectRandomNode(),
         query,
         new ReadBound(
             random.nextBoolean() ? sessionByClient[client] : Positions.ORIGIN,
@@ -195,11 +199,11 @@ final class RandomClients {
   }
 
   /** Picks a plan that is often still in flight, and may never be saved. */
-  private Plan pickRecentPlan() {
+  private Plan selectRecentPlan() {
     return sentPlans.get(Math.max(0, sentPlans.size() - random.nextInt(1, 10)));
   }
 
-  private SimulatedNode pickLocalNode(int region) {
+  private SimulatedNode selectLocalNode(int region) {
     Topology topology = cluster.getTopology();
     int shard = random.nextInt(topology.getShardCount());
     return cluster.getNodes().get(topology.getNodeIndex(shard, region % topology.regions().size()));

@@ -118,7 +118,7 @@ final class RandomFaults {
   }
 
   private void injectFault(Fault fault) {
-    SimulatedNode node = cluster.pickNode();
+    SimulatedNode node = cluster.selectRandomNode();
     switch (fault) {
       case CRASH -> crashNode(node);
       case CRASH_REGION ->

@@ -127,7 +127,7 @@ final class RandomPlans {
             .map(_ ->
                 cluster
                     .getAirspace()
-                    .getCell(pickMetro(region), random.nextInt(SmallAirspace.CELLS_PER_METRO)))
+                    .getCell(selectMetro(region), random.nextInt(SmallAirspace.CELLS_PER_METRO)))
             .toArray());
   }
 
@@ -170,7 +170,7 @@ final class RandomPlans {
         };
   }
 
-  private int pickMetro(int region) {
+  private int selectMetro(int region) {
     return random.nextDouble() < remoteShare
         ? random.nextInt(SmallAirspace.METRO_COUNT)
         : region % SmallAirspace.METRO_COUNT;
@@ -209,7 +209,7 @@ final class RandomPlans {
               random.nextInt(1, 4),
               PERMITS.get(planCount % PERMITS.size()));
       default -> {
-        int network = pickMetro(region) % cluster.getAirspace().getNetworkCount();
+        int network = selectMetro(region) % cluster.getAirspace().getNetworkCount();
         List<String> corridors =
             random
                 .ints(random.nextInt(1, 4), 0, cluster.getAirspace().getCorridorsPerNetwork())

@@ -45,7 +45,7 @@ final class RecoveryScenarios {
   }
 
   void runRandomScenario() {
-    List<SimulatedNode> group = new ArrayList<>(cluster.listGroup(cluster.pickNode()));
+    List<SimulatedNode> group = new ArrayList<>(cluster.listGroup(cluster.selectRandomNode()));
     Collections.shuffle(group, random);
     List<SimulatedNode> larger = group.subList(0, random.nextInt(majority, regionCount + 1));
     List<SimulatedNode> smaller = group.subList(larger.size(), regionCount);
@@ -61,7 +61,7 @@ final class RecoveryScenarios {
 
   /** Kills and starts all but one node beside an absent minority. None may reboot. */
   void restartMajorityWithinOneBoot() {
-    List<SimulatedNode> group = new ArrayList<>(cluster.listGroup(cluster.pickNode()));
+    List<SimulatedNode> group = new ArrayList<>(cluster.listGroup(cluster.selectRandomNode()));
     Collections.shuffle(group, random);
     List<SimulatedNode> absent = group.subList(majority, regionCount);
     // An absence takes longer than the rest of a seed.
@@ -176,7 +176,7 @@ final class RecoveryScenarios {
     loop.runFor(SECOND_MICROS);
     if (random.nextBoolean()) {
       cluster
-          .pickNode()
+          .selectRandomNode()
           .submitStatement(new OperatorStatement.CurrentTime(cluster.getUnixMicros()));
     }
   }

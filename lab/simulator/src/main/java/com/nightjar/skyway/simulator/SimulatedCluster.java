@@ -189,7 +189,7 @@ final class SimulatedCluster {
     return listAllNodes().stream().map(this::listGroup).distinct().toList();
   }
 
-  SimulatedNode pickNode() {
+  SimulatedNode selectRandomNode() {
     List<SimulatedNode> nodes = listAllNodes();
     return nodes.get(random.nextInt(nodes.size()));
   }

@@ -41,10 +41,11 @@ final class PartialPartitionScheduleTest {
     script.loop.runFor(2 * SECOND_MICROS);
 
     for (int region : followers) {
-      var rival =
+      var conflictingPlan =
           script.sendPlan(script.getNode(0, region), script.createFlight(1, script.getCell(0)));
-      assertThat(script.awaitStatus(rival)).isEqualTo(Status.EXCLUDED);
-      assertThat(rival.receiveMicros - rival.sendMicros).isLessThan(SECOND_MICROS);
+      assertThat(script.awaitStatus(conflictingPlan)).isEqualTo(Status.EXCLUDED);
+      assertThat(conflictingPlan.receiveMicros - conflictingPlan.sendMicros)
+          .isLessThan(SECOND_MICROS);
     }
     script.checkPromises();
   }

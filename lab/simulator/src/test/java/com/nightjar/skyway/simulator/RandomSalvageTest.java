@@ -56,7 +56,7 @@ final class RandomSalvageTest {
     }
     List<DiskImage> oldCopies = new ArrayList<>();
     for (int stepCount = random.nextInt(1, 6); stepCount > 0; stepCount--) {
-      oldCopies.add(DiskImage.capture(cluster, cluster.pickNode().getMachine()));
+      oldCopies.add(DiskImage.capture(cluster, cluster.selectRandomNode().getMachine()));
       cluster.getLoop().runFor(random.nextLong(4_000_000));
     }
 

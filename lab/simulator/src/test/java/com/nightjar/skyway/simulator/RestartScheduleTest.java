@@ -26,8 +26,9 @@ final class RestartScheduleTest {
     script.loop.runFor(15 * SECOND_MICROS);
 
     assertThat(nodes).allMatch(SimulatedNode::isVoting);
-    var rival = script.sendPlan(nodes.getFirst(), script.createFlight(1, script.getCell(0)));
-    assertThat(script.awaitStatus(rival)).isEqualTo(Status.EXCLUDED);
+    var conflictingPlan =
+        script.sendPlan(nodes.getFirst(), script.createFlight(1, script.getCell(0)));
+    assertThat(script.awaitStatus(conflictingPlan)).isEqualTo(Status.EXCLUDED);
     script.cluster.getNetwork().setFilter((_, _, _) -> false);
     script.checkPromises();
   }

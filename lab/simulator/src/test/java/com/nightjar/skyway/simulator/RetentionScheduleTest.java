@@ -234,7 +234,7 @@ final class RetentionScheduleTest {
     for (int step = 0; step < 300; step++) {
       DecidedPlan plan = oldPlans.get(script.cluster.getRandom().nextInt(oldPlans.size()));
       script.sendPlan(
-          script.cluster.pickNode(),
+          script.cluster.selectRandomNode(),
           step % 2 == 0 ? plan.plan().decodePlan() : script.createCancellation(plan.getId()));
       script.loop.runFor(SECOND_MICROS / 20);
     }

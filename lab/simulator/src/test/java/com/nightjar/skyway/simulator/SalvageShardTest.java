@@ -51,7 +51,7 @@ final class SalvageShardTest extends SalvageFixture {
     SimulatedNode survivor = script.getNode(0, 0);
     DiskImage checkpoint = captureDisk(0, 0);
     Acknowledgement first = admitPlan(createFullFlight(0, 0));
-    Acknowledgement rival = submitPlan(createFullFlight(0, 0), Status.EXCLUDED);
+    Acknowledgement conflictingPlan = submitPlan(createFullFlight(0, 0), Status.EXCLUDED);
     script.loop.runFor(ScriptedCluster.SECOND_MICROS);
     if (haveEmptyNodesRun) {
       survivor.crashNode();
@@ -68,7 +68,7 @@ final class SalvageShardTest extends SalvageFixture {
                 ? createDisaster().addSurvivors(script.cluster.getNodes())
                 : createDisaster().addSurvivor(captureDisk(0, 0).withStoresOf(checkpoint)))
             .salvageCluster();
-    assertThat(List.of(first, rival)).allMatch(result::isKept);
+    assertThat(List.of(first, conflictingPlan)).allMatch(result::isKept);
     assertThat(result.report.replayedCount()).isEqualTo(haveEmptyNodesRun ? 0 : 2);
     assertThat(result.isDamaged(script.getCell(0))).isTrue();
   }
@@ -82,7 +82,8 @@ final class SalvageShardTest extends SalvageFixture {
     Acknowledgement crossing = admitPlan(createFullFlight(0, 0, 1));
     List<Reservation> bothSlots =
         Stream.of(0, 1).map(slot -> createFullFlight(slot, 0).reservations().getFirst()).toList();
-    Acknowledgement rival = submitPlan(script.createPlan(3, bothSlots, List.of()), Status.EXCLUDED);
+    Acknowledgement conflictingPlan =
+        submitPlan(script.createPlan(3, bothSlots, List.of()), Status.EXCLUDED);
     Acknowledgement local = admitPlan(createFullFlight(1, 0));
     Acknowledgement independent = admitPlan(createFullFlight(2, 0));
     script.loop.runFor(hasCheckpoint ? CHECKPOINT_MICROS : ScriptedCluster.SECOND_MICROS);
@@ -94,10 +95,11 @@ final class SalvageShardTest extends SalvageFixture {
             .addSurvivor(hasCheckpoint ? current : current.withStoresOf(checkpoint));
     SalvageResult result = disaster.salvageCluster();
     assertThat(result.isActive(independent)).isTrue();
-    assertThat(List.of(crossing, rival, local))
+    assertThat(List.of(crossing, conflictingPlan, local))
         .allMatch(answer -> result.isKept(answer) == hasCheckpoint);
     assertThat(result.listIdsInDoubt())
-        .isEqualTo(hasCheckpoint ? List.of() : List.of(crossing.id(), rival.id(), local.id()));
+        .isEqualTo(
+            hasCheckpoint ? List.of() : List.of(crossing.id(), conflictingPlan.id(), local.id()));
     disaster.restoreCluster(result);
   }
 

@@ -42,9 +42,10 @@ final class SlowLeaderScheduleTest {
   }
 
   private static void assertTimelyVerdict(ScriptedCluster script, SimulatedNode node) {
-    var rival = script.sendPlan(node, script.createFlight(1, script.getCell(0)));
-    assertThat(script.awaitStatus(rival)).isEqualTo(Status.EXCLUDED);
-    assertThat(rival.receiveMicros - rival.sendMicros).isLessThan(SECOND_MICROS);
+    var conflictingPlan = script.sendPlan(node, script.createFlight(1, script.getCell(0)));
+    assertThat(script.awaitStatus(conflictingPlan)).isEqualTo(Status.EXCLUDED);
+    assertThat(conflictingPlan.receiveMicros - conflictingPlan.sendMicros)
+        .isLessThan(SECOND_MICROS);
   }
 
   private static int getFirstStreamLeader(SimulatedNode observer) {

@@ -69,10 +69,11 @@ final class UndeterminedTimeScheduleTest {
 
     for (int round = 0; round < 10; round++) {
       for (SimulatedNode node : bareMajority) {
-        var rival =
+        var conflictingPlan =
             script.sendPlan(node, script.createFlight(1, script.getCell(0), script.getCell(1)));
-        assertThat(script.awaitStatus(rival)).isEqualTo(Status.EXCLUDED);
-        assertThat(rival.receiveMicros - rival.sendMicros).isLessThan(2 * SECOND_MICROS);
+        assertThat(script.awaitStatus(conflictingPlan)).isEqualTo(Status.EXCLUDED);
+        assertThat(conflictingPlan.receiveMicros - conflictingPlan.sendMicros)
+            .isLessThan(2 * SECOND_MICROS);
         assertThat(getClockLeadMicros(node)).isLessThan(SECOND_MICROS / 10);
       }
       script.loop.runFor(SECOND_MICROS);

@@ -104,7 +104,7 @@ final class WithdrawalScheduleTest {
     SplittableRandom random = script.cluster.getRandom();
     script.loop.scheduleTask(
         delayMicros + random.nextLong(-SECOND_MICROS, SECOND_MICROS),
-        () -> script.sendPlan(script.cluster.pickNode(), withdrawal));
+        () -> script.sendPlan(script.cluster.selectRandomNode(), withdrawal));
     for (long offsetMillis : List.of(-1500L, -500L, -50L, 0L, 50L, 500L, 2000L, 12_000L)) {
       script.loop.scheduleTask(
           delayMicros + offsetMillis * 1000, () -> requestClearance(id, deadlineMicros));
@@ -124,7 +124,7 @@ final class WithdrawalScheduleTest {
 
   /** Applies the replica's part of the server's rule, which also waits for the service time. */
   private void requestClearance(PlanId id, long deadlineMicros) {
-    ReplicaService replica = new SimulatedService(script.cluster.pickNode().getProcess());
+    ReplicaService replica = new SimulatedService(script.cluster.selectRandomNode().getProcess());
     replica.runQuery(
         new Query.PlanById(id),
         new ReadBound(Positions.ORIGIN, ReadBound.Mode.LATEST),

@@ -40,7 +40,9 @@ final class AnalysisCostTest {
         createFlight(
             201, List.of(new Reservation(TestPlans.getCells(10), 1, TestPlans.createWindow(0, 1))));
 
-    assertThat(measureAllocation(() -> PlanOrder.of(plan, related, AIRSPACE)))
+    assertThat(
+            measureAllocation(
+                () -> PlanOrder.of(plan, related, new PlanSlicer(AIRSPACE, () -> {}))))
         .isLessThan(MAX_BYTES);
     assertThat(measureAllocation(() -> InstanceCertificate.of(plan, related, AIRSPACE)))
         .isLessThan(MAX_BYTES);

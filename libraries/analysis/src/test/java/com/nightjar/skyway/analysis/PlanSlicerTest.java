@@ -28,7 +28,7 @@ final class PlanSlicerTest {
       for (int index = 0; index < 40; index++) {
         DecidedPlan plan = history.addPlan(generator.createPlan());
         List<DecidedPlan> related = TestRelatedPlans.collectPlans(history, plan);
-        PlanOrder expected = PlanOrder.of(plan, related, AIRSPACE);
+        PlanOrder expected = PlanOrder.of(plan, related, new PlanSlicer(AIRSPACE, () -> {}));
         PlanOrder actual = PlanOrder.of(plan, related, slicer);
         if (new Footprint(plan.plan().decodePlan(), AIRSPACE).getClauses().isEmpty()) {
           assertThat(actual).isEqualTo(expected);

@@ -235,13 +235,13 @@ final class CoordinatorTest implements NodeEnvironment, PartitionService {
   @Test
   void refusesLargeTargetsOfOperatorWhoseWaitingPlansHoldTooMany() {
     List<DecidedPlan> own = createFlights("acme", 256, listCellsOfSeparateZones());
-    List<DecidedPlan> rival = createFlights("rival", 16, listCellsOfSeparateZones());
-    answerLookups(Stream.concat(own.stream(), rival.stream()).toList());
+    List<DecidedPlan> conflictingPlan = createFlights("rival", 16, listCellsOfSeparateZones());
+    answerLookups(Stream.concat(own.stream(), conflictingPlan.stream()).toList());
 
     for (int count = 0; count < 20; count++) {
       submitPlan(createCancellation("acme", own), 0);
     }
-    submitPlan(createCancellation("rival", rival), 0);
+    submitPlan(createCancellation("rival", conflictingPlan), 0);
     runSteps(100, 0);
 
     assertThat(errors)

@@ -33,12 +33,10 @@ public record PlanOrder(
   /** A plan that is applied first. */
   public record Predecessor(PlanId id, PartialOrder.Reason reason) {}
 
-  /** Derives the part of {@code plan} from its {@link RelatedPlans}. */
-  public static PlanOrder of(DecidedPlan plan, List<DecidedPlan> related, Airspace airspace) {
-    return of(plan, related, new PlanSlicer(airspace, () -> {}));
-  }
-
-  /** An edge to the plan arises at one location of the plan's, so the slices' edges add up. */
+  /**
+   * Derives the part of {@code plan} from its {@link RelatedPlans}. An edge to the plan arises at
+   * one location of the plan's, so the slices' edges add up.
+   */
   public static PlanOrder of(DecidedPlan plan, List<DecidedPlan> related, PlanSlicer slicer) {
     Airspace airspace = slicer.getAirspace();
     List<DecidedPlan> plans = Stream.concat(related.stream(), Stream.of(plan)).toList();

@@ -7,6 +7,7 @@ import static com.nightjar.skyway.model.TestPlans.createConstraintPlan;
 import static com.nightjar.skyway.model.TestPlans.createFlight;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nightjar.skyway.analysis.PlanSlicer;
 import com.nightjar.skyway.analysis.TestRelatedPlans;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.DecidedPlan;
@@ -173,6 +174,7 @@ class PlanOrderTest {
   }
 
   private static PlanOrder getOrder(TestHistory history, DecidedPlan plan) {
-    return PlanOrder.of(plan, TestRelatedPlans.collectPlans(history, plan), AIRSPACE);
+    return PlanOrder.of(
+        plan, TestRelatedPlans.collectPlans(history, plan), new PlanSlicer(AIRSPACE, () -> {}));
   }
 }

@@ -91,7 +91,7 @@ final class EarlyNotices {
     return prematurePositions.contains(notice.record().getPosition());
   }
 
-  void forgetThrough(long position) {
+  void removeThrough(long position) {
     prematurePositions.headSet(position, true).clear();
     sentIdsByPosition.headMap(position, true).clear();
   }

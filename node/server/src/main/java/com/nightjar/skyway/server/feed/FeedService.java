@@ -371,7 +371,7 @@ public final class FeedService {
                       || earlyNotices.needsRepetition(notice))
               .toList();
       position = Math.max(position, page.getEnd());
-      earlyNotices.forgetThrough(position);
+      earlyNotices.removeThrough(position);
       return !page.hasMore() && lag.isLagging(position) && earlyNotices.isPollDue()
           ? readEarlyEvents(notices)
           : createEvents(notices.stream());

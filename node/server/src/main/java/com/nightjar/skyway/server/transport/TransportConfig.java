@@ -24,17 +24,4 @@ public record TransportConfig(
     int moveCount,
     List<PeerAddress> peers,
     @Nullable PeerTls tls,
-    Logger logger) {
-  /** Creates the settings of a node that has never moved. */
-  public TransportConfig(
-      UUID clusterId,
-      long transportId,
-      long configurationHash,
-      int nodeIndex,
-      long startNonce,
-      List<PeerAddress> peers,
-      @Nullable PeerTls tls,
-      Logger logger) {
-    this(clusterId, transportId, configurationHash, nodeIndex, startNonce, 0, peers, tls, logger);
-  }
-}
+    Logger logger) {}

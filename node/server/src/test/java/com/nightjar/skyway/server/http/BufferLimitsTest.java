@@ -84,9 +84,9 @@ final class BufferLimitsTest {
       }
       readThroughProbe(connection);
 
-      TestClient rival = connectClient(server.signToken("bolt", Scope.PLANS));
-      assertThat(rival.sendGet("/v1/state").getStatus()).isEqualTo(200);
-      assertThat(rival.submitPlan(createLargeFlight("bolt", "a")).status())
+      TestClient otherOperatorClient = connectClient(server.signToken("bolt", Scope.PLANS));
+      assertThat(otherOperatorClient.sendGet("/v1/state").getStatus()).isEqualTo(200);
+      assertThat(otherOperatorClient.submitPlan(createLargeFlight("bolt", "a")).status())
           .isEqualTo(PlanStatus.ADMITTED);
     }
   }
@@ -106,9 +106,9 @@ final class BufferLimitsTest {
         readThroughProbe(connection);
       }
 
-      TestClient rival = connectClient(server.signToken("bolt", Scope.PLANS));
-      assertThat(rival.sendGet("/v1/state").getStatus()).isEqualTo(200);
-      assertThat(rival.submitPlan(createLargeFlight("bolt", "a")).status())
+      TestClient otherOperatorClient = connectClient(server.signToken("bolt", Scope.PLANS));
+      assertThat(otherOperatorClient.sendGet("/v1/state").getStatus()).isEqualTo(200);
+      assertThat(otherOperatorClient.submitPlan(createLargeFlight("bolt", "a")).status())
           .isEqualTo(PlanStatus.ADMITTED);
     }
   }

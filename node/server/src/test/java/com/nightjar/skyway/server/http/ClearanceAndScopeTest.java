@@ -94,9 +94,9 @@ class ClearanceAndScopeTest {
 
   @Test
   void showsConstraintsToEveryOperatorWithoutTheFlightsThatTheyWithdrew() throws Exception {
-    PlanId rivalFlight =
+    PlanId otherOperatorFlight =
         connectClient("bolt", Scope.PLANS).submitPlan(createFlight("bolt", "b", 1)).id();
-    Plan freeze = createFreeze("faa", rivalFlight);
+    Plan freeze = createFreeze("faa", otherOperatorFlight);
     PlanId id = authority.submitPlan(freeze).id();
 
     assertThat(acme.submitPlan(createFlight("acme", "a", 1)).conflict().core()).containsExactly(id);
@@ -104,7 +104,7 @@ class ClearanceAndScopeTest {
     Plan shown = reply.parseSuccess(PlanAnswer.class).plan();
     assertThat(shown.constraints()).isEqualTo(freeze.constraints());
     assertThat(shown.reference()).isEqualTo("wildfire");
-    assertThat(reply.response().body()).doesNotContain(rivalFlight.toString());
+    assertThat(reply.response().body()).doesNotContain(otherOperatorFlight.toString());
   }
 
   @Test
@@ -246,7 +246,7 @@ class ClearanceAndScopeTest {
   @Test
   void tellsEachOperatorOfItsFlightsUnderNewFreeze() throws Exception {
     PlanId flight = acme.submitPlan(createFlight("acme", "a", 1)).id();
-    PlanId rivalFlight =
+    PlanId otherOperatorFlight =
         connectClient("bolt", Scope.PLANS).submitPlan(createFlight("bolt", "b", 1)).id();
     try (TestClient.Feed feed = acme.openFeed("");
         TestClient.Feed authorityFeed = authority.openFeed("")) {
@@ -256,7 +256,8 @@ class ClearanceAndScopeTest {
       assertThat(event.type()).isEqualTo(FeedEvent.Type.CLOSURE);
       assertThat(event.covered()).containsExactly(flight);
       assertThat(event.plan().plan().constraints()).isEqualTo(createFreeze("faa").constraints());
-      assertThat(authorityFeed.readPlanEvent().covered()).containsExactly(flight, rivalFlight);
+      assertThat(authorityFeed.readPlanEvent().covered())
+          .containsExactly(flight, otherOperatorFlight);
       assertThat(
               acme.sendPost("/v1/occupancy", TestClient.AREA)
                   .parseSuccess(OccupancyAnswer.class)

@@ -32,12 +32,12 @@ final class AnalysisRunnerTest {
               new RequestContext(Caller.UNRESTRICTED, 0, thread, 0, lease),
               () -> CompletableFuture.completedFuture("b"),
               String::length);
-      var rival =
+      var otherOperatorResult =
           runner.runAnalysis(
               new RequestContext(Caller.UNRESTRICTED, 0, thread, Consistency.DEFAULT, "bolt"),
               () -> CompletableFuture.completedFuture("c"),
               String::length);
-      assertThat(rival.get()).isOne();
+      assertThat(otherOperatorResult.get()).isOne();
 
       lease.close();
       input.complete("a");

@@ -215,6 +215,7 @@ final class DatagramTransportTest {
         0,
         nodeIndex,
         1,
+        0,
         List.copyOf(peers),
         loadTls(files, name),
         NOP_LOGGER);

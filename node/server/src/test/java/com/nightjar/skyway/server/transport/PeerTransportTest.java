@@ -183,7 +183,7 @@ final class PeerTransportTest {
     CountDownLatch reports = new CountDownLatch(1);
     TestNode receiver = startNode(1, null);
     receiver.listener.setUnknownTransportListener(_ -> reports.countDown());
-    startNode(new TransportConfig(CLUSTER_ID, 5, 0, 0, 1, peers, null, NOP_LOGGER))
+    startNode(new TransportConfig(CLUSTER_ID, 5, 0, 0, 1, 0, peers, null, NOP_LOGGER))
         .sendText(MessageCategory.WORKER, 1, "vote");
     reports.await();
     assertThat(receiver.messages).isEmpty();
@@ -192,14 +192,14 @@ final class PeerTransportTest {
   @Test
   void rejectsNodeWithAnotherClusterId() throws Exception {
     assertRejected(
-        startNode(new TransportConfig(new UUID(9, 9), 0, 0, 0, 1, peers, null, NOP_LOGGER)),
+        startNode(new TransportConfig(new UUID(9, 9), 0, 0, 0, 1, 0, peers, null, NOP_LOGGER)),
         startNode(1, null));
   }
 
   @Test
   void rejectsNodeWithAnotherConfiguration() throws Exception {
     assertRejected(
-        startNode(new TransportConfig(CLUSTER_ID, 0, 7, 0, 1, peers, null, NOP_LOGGER)),
+        startNode(new TransportConfig(CLUSTER_ID, 0, 7, 0, 1, 0, peers, null, NOP_LOGGER)),
         startNode(1, null));
   }
 
@@ -395,7 +395,8 @@ final class PeerTransportTest {
 
   private TestNode startNode(int nodeIndex, PeerTls tls) throws IOException {
     return startNode(
-        new TransportConfig(CLUSTER_ID, 0, 0, nodeIndex, nodes.size() + 1, peers, tls, NOP_LOGGER));
+        new TransportConfig(
+            CLUSTER_ID, 0, 0, nodeIndex, nodes.size() + 1, 0, peers, tls, NOP_LOGGER));
   }
 
   private TestNode startNode(TransportConfig config) throws IOException {

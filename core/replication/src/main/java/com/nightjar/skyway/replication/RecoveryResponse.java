@@ -7,7 +7,7 @@ import java.util.List;
  * The lowest state that one incarnation of a peer has reported from some frame on. It is
  * <i>satisfied</i> once the local durable promises and tails are at least as high.
  */
-final class Answer {
+final class RecoveryResponse {
   final PeerLink link;
 
   /** The report of the first frame. */
@@ -17,7 +17,7 @@ final class Answer {
   private final List<LogTail> tails = new ArrayList<>();
   private long satisfiedAtMicros = Long.MAX_VALUE;
 
-  Answer(PeerLink link) {
+  RecoveryResponse(PeerLink link) {
     this.link = link;
     this.report = link.getReport();
     this.incarnations = link.getIncarnations();

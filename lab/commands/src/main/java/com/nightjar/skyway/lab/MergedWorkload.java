@@ -1,6 +1,9 @@
-package com.nightjar.skyway.workload;
+package com.nightjar.skyway.lab;
 
 import com.nightjar.skyway.model.AirspaceConfig;
+import com.nightjar.skyway.workload.GeneratedWorkload;
+import com.nightjar.skyway.workload.Operation;
+import com.nightjar.skyway.workload.Workload;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -8,14 +11,14 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What the parts of a generated workload send together. Each part has a demand peak of its own. */
-public final class MergedWorkload implements Workload {
+final class MergedWorkload implements Workload {
   private record NextOperation(Operation operation, GeneratedWorkload part) {}
 
   private final GeneratedWorkload firstPart;
   private final PriorityQueue<NextOperation> nextOperations =
       new PriorityQueue<>(Comparator.comparingLong(next -> next.operation().atMicros()));
 
-  public MergedWorkload(List<GeneratedWorkload> parts) {
+  MergedWorkload(List<GeneratedWorkload> parts) {
     firstPart = parts.getFirst();
     parts.forEach(this::enqueueNextOperation);
   }

@@ -113,3 +113,24 @@ def test_healthy_shard_decides_when_the_other_fails_in_the_second_after_a_handov
     # On a loaded machine, the failure can miss that second.
     for _ in range(3):
         assert_shard_0_decides_after_failure_in_handover()
+
+
+def test_export_refuses_a_store_with_an_undecided_plan():
+    with Cluster(shard_count=2) as cluster:
+        cells = [shard_cells[0] for shard_cells in cluster.group_cells_by_shard()]
+        start = get_slot_start(1800)
+        cluster.submit_plan(create_flight("decided", start, cells=cells))
+        cluster.kill_nodes("region1-1", "region2-1")
+
+        def defer_plan():
+            for index, node in enumerate(cluster.processes):
+                flight = create_flight("undecided", start + 60 * index, cells=cells)
+                cluster.send_request("/v1/plans", flight, node=node, timeout_seconds=0.05)
+            return cluster.read_metrics()["skyway_deferred_attempts_total"] > 0
+
+        wait_until(defer_plan, 20, "shard 0 defers a crossing plan")
+        cluster.terminate_nodes("region0-0")
+        options = ["--name=region0-0", f"--data={cluster.get_data_directory('region0-0')}", "--output=listing"]
+        result = cluster.run_command("bench", "export-listing", *options, check=False)
+        assert "has undecided plans" in result.stderr, result
+        assert not (cluster.directory / "listing").exists()

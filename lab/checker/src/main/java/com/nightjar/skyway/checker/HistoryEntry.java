@@ -15,6 +15,14 @@ import org.jspecify.annotations.Nullable;
 public sealed interface HistoryEntry {
   Exchange exchange();
 
+  /** Returns the highest position that the response covers. */
+  default long getLastPosition() {
+    return switch (this) {
+      case Submission submission -> submission.session();
+      case Read read -> read.through();
+    };
+  }
+
   /**
    * What plans and reads have in common.
    *

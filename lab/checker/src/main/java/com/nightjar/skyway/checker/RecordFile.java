@@ -1,5 +1,6 @@
 package com.nightjar.skyway.checker;
 
+import org.jspecify.annotations.Nullable;
 import com.nightjar.skyway.model.BinaryReader;
 import com.nightjar.skyway.model.BinaryWriter;
 import com.nightjar.skyway.model.DecidedPlan;
@@ -29,7 +30,7 @@ import java.util.zip.GZIPOutputStream;
 import java.util.zip.ZipException;
 
 /**
- * A gzip file of length-prefixed records, after a line that names its format and version. The gzip
+ * A gzip file of length-prefixed records, after a line that names its format and version, and may end with a label. The gzip
  * trailer detects corruption and truncation.
  */
 public record RecordFile<T>(
@@ -37,17 +38,21 @@ public record RecordFile<T>(
   public static final RecordFile<HistoryEntry> HISTORY =
       new RecordFile<>("skyway history 1", HistoryEntry::readFrom, HistoryEntry::writeTo);
   public static final RecordFile<DecidedPlan> LISTING =
-      new RecordFile<>("skyway listing 1", DecidedPlan::readFrom, DecidedPlan::writeTo);
+      new RecordFile<>("skyway listing 2", DecidedPlan::readFrom, DecidedPlan::writeTo);
 
   private static final int BUFFER_BYTES = 1 << 16;
   private static final int MAX_RECORD_BYTES = 1 << 26;
   private static final int END_MARK = -1;
 
   public Appender<T> createFile(Path path) throws IOException {
+    return createFile(path, "");
+  }
+
+  public Appender<T> createFile(Path path, String label) throws IOException {
     OutputStream compressor = new FastGzipOutputStream(Files.newOutputStream(path));
     DataOutputStream output =
         new DataOutputStream(new BufferedOutputStream(compressor, BUFFER_BYTES));
-    output.write(getHeader());
+    output.write(((formatName + " " + label).strip() + "\n").getBytes(StandardCharsets.UTF_8));
     return new Appender<>(output, encoder);
   }
 
@@ -57,13 +62,23 @@ public record RecordFile<T>(
     return records;
   }
 
+  public String readLabel(Path path) throws IOException {
+    return readContent(path, null);
+  }
+
   public void visitRecords(Path path, Consumer<T> visitor) throws IOException {
+    readContent(path, visitor);
+  }
+
+  /** Returns the label. Without a {@code visitor}, it reads no record. */
+  private String readContent(Path path, @Nullable Consumer<T> visitor) throws IOException {
     try (InputStream file = Files.newInputStream(path);
         DataInputStream input =
             new DataInputStream(
                 new BufferedInputStream(new GZIPInputStream(file, BUFFER_BYTES), BUFFER_BYTES))) {
-      if (!Arrays.equals(input.readNBytes(getHeader().length), getHeader())) {
-        throw new MalformedDataException("the header names another format");
+      String label = readHeader(input);
+      if (visitor == null) {
+        return label;
       }
       for (int length = input.readInt(); length != END_MARK; length = input.readInt()) {
         if (length < 0 || length > MAX_RECORD_BYTES) {
@@ -75,6 +90,7 @@ public record RecordFile<T>(
       if (input.read() != -1) {
         throw new MalformedDataException("data follows the end mark");
       }
+      return label;
     } catch (EOFException | ZipException | MalformedDataException exception) {
       throw new IOException(
           "%s is not a complete \"%s\" file: %s"
@@ -86,8 +102,16 @@ public record RecordFile<T>(
     }
   }
 
-  private byte[] getHeader() {
-    return (formatName + "\n").getBytes(StandardCharsets.UTF_8);
+  private String readHeader(DataInputStream input) throws IOException {
+    byte[] name = formatName.getBytes(StandardCharsets.UTF_8);
+    if (!Arrays.equals(input.readNBytes(name.length), name)) {
+      throw new MalformedDataException("the header names another format");
+    }
+    StringBuilder label = new StringBuilder();
+    for (byte next = input.readByte(); next != '\n'; next = input.readByte()) {
+      label.append((char) next);
+    }
+    return label.toString().strip();
   }
 
   /** An open file, which is complete only after {@link #close}. */

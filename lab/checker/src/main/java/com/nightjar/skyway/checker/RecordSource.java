@@ -16,8 +16,8 @@ public interface RecordSource<T> {
   /** Passes each record to {@code visitor}, in any order and from any number of threads. */
   void visitRecords(Consumer<T> visitor);
 
-  default void writeFile(RecordFile<T> format, Path file) throws IOException {
-    try (RecordFile.Appender<T> appender = format.createFile(file)) {
+  default void writeFile(RecordFile<T> format, Path file, String label) throws IOException {
+    try (RecordFile.Appender<T> appender = format.createFile(file, label)) {
       visitRecords(record -> {
         synchronized (appender) {
           try {

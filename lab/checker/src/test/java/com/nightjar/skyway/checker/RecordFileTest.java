@@ -57,7 +57,7 @@ final class RecordFileTest {
   @Test
   void refusesAnotherFormat() {
     assertThatThrownBy(() -> RecordFile.LISTING.readFile(file))
-        .hasMessageContaining("skyway listing 1");
+        .hasMessageContaining("skyway listing 2");
   }
 
   @Test

@@ -24,7 +24,7 @@ final class ExportListingCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     try (Resources resources = new Resources()) {
       node.openHomePlans(clusterOption.openDirectory(), resources)
-          .writeFile(RecordFile.LISTING, outputFile);
+          .writeFile(outputFile);
     }
     return 0;
   }

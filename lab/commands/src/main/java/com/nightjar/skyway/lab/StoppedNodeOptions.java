@@ -1,5 +1,6 @@
 package com.nightjar.skyway.lab;
 
+import com.nightjar.skyway.checker.Listing;
 import com.nightjar.skyway.checker.RecordSource;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.Positions;
@@ -29,7 +30,7 @@ final class StoppedNodeOptions {
   private Path dataDirectory;
 
   /** Returns the plans whose home zone is in the node's shard. {@code resources} owns the files. */
-  RecordSource<DecidedPlan> openHomePlans(ClusterDirectory cluster, Resources resources)
+  Listing openHomePlans(ClusterDirectory cluster, Resources resources)
       throws IOException {
     Topology topology = cluster.getTopology();
     Topology.Node node = topology.nodes().get(topology.findNodeIndex(nodeName));
@@ -41,11 +42,18 @@ final class StoppedNodeOptions {
         resources.addResource(DataDirectory.open(root, cluster.createIdentity(node)));
     ShardMap shardMap = cluster.getShardMap();
     Map<Integer, PlanStore> storeByPartition = new TreeMap<>();
+    long through = Long.MAX_VALUE;
     for (int partition : shardMap.listShardPartitions(node.shard())) {
-      storeByPartition.put(
-          partition, resources.addResource(directory.openStore(partition, _ -> {})));
+      PlanStore store = resources.addResource(directory.openStore(partition, _ -> {}));
+      if (store.getDurableThrough() < store.getDurableAppendPosition()) {
+        throw new IllegalArgumentException(
+            "partition %d of node %s has undecided plans above position %s; start the node, and stop it once it has decided them"
+                .formatted(partition, nodeName, Positions.formatPosition(store.getDurableThrough())));
+      }
+      storeByPartition.put(partition, store);
+      through = Math.min(through, store.getDurableThrough());
     }
-    return visitor ->
+    return new Listing(visitor ->
         storeByPartition.forEach((partition, store) ->
             store.scanPlans(
                 Positions.ORIGIN,
@@ -55,6 +63,6 @@ final class StoppedNodeOptions {
                     visitor.accept(plan);
                   }
                   return true;
-                }));
+                })), through);
   }
 }

@@ -1,5 +1,11 @@
 package com.nightjar.skyway.lab;
 
+import java.util.function.ToLongFunction;
+import java.util.concurrent.atomic.LongAccumulator;
+import com.nightjar.skyway.model.Positions;
+import picocli.CommandLine.ParameterException;
+import com.nightjar.skyway.checker.HistoryEntry;
+import com.nightjar.skyway.checker.Listing;
 import com.nightjar.skyway.checker.Findings;
 import com.nightjar.skyway.checker.PartVerifier;
 import com.nightjar.skyway.checker.RecordFile;
@@ -53,13 +59,13 @@ final class VerificationOptions {
     return Duration.ofMillis(clockSkewMillis);
   }
 
-  /** Checks the selected part of {@code plans}, prints the findings and returns the exit code. */
-  int verifyPart(ClusterDirectory cluster, RecordSource<DecidedPlan> plans) {
+  /** Checks the selected part of {@code listing}, prints the findings and returns the exit code. */
+  int verifyPart(ClusterDirectory cluster, Listing listing) {
     return reportFindings(
         PartVerifier.verifyPart(
             cluster.getAirspace(),
-            RecordSource.ofFiles(RecordFile.HISTORY, historyFiles),
-            plans,
+            requireCoverage(RecordSource.ofFiles(RecordFile.HISTORY, historyFiles), HistoryEntry::getLastPosition, listing.through()),
+            requireCoverage(listing.plans(), DecidedPlan::position, listing.through()),
             cluster.getOrigin().listSalvagedIntervals(),
             getPart(),
             getClockSkew()));
@@ -69,5 +75,24 @@ final class VerificationOptions {
   int reportFindings(Findings findings) {
     spec.commandLine().getOut().printf("%s", findings.formatReport());
     return findings.getViolations().isEmpty() ? 0 : 1;
+  }
+
+  /**
+   * Returns {@code source}, whose visit raises {@link ParameterException} if a record is above
+   * {@code through}.
+   */
+  private <T> RecordSource<T> requireCoverage(RecordSource<T> source, ToLongFunction<T> getPosition, long through) {
+    return visitor -> {
+      LongAccumulator lastPosition = new LongAccumulator(Math::max, Positions.ORIGIN);
+      source.visitRecords(record -> {
+        lastPosition.accumulate(getPosition.applyAsLong(record));
+        visitor.accept(record);
+      });
+      if (lastPosition.get() > through) {
+        throw new ParameterException(spec.commandLine(),
+            "the listing is complete only through position %s, but the run reaches %s; export it again once the nodes have caught up"
+                .formatted(Positions.formatPosition(through), Positions.formatPosition(lastPosition.get())));
+      }
+    };
   }
 }

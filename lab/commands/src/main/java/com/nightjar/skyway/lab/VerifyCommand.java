@@ -1,5 +1,7 @@
 package com.nightjar.skyway.lab;
 
+import java.util.stream.LongStream;
+import com.nightjar.skyway.checker.Listing;
 import com.nightjar.skyway.bench.verify.ClusterReader;
 import com.nightjar.skyway.checker.ClusterRecord;
 import com.nightjar.skyway.checker.HistoryEntry;
@@ -68,12 +70,11 @@ public final class VerifyCommand implements Callable<Integer> {
     Duration clockSkew = verification.getClockSkew();
     ClusterDirectory cluster = clusterOption.openDirectory();
     if (!listingFiles.isEmpty()) {
-      RecordSource<DecidedPlan> plans = RecordSource.ofFiles(RecordFile.LISTING, listingFiles);
       if (savedListingFile != null || !archivePaths.isEmpty()) {
         throw new ParameterException(
             spec.commandLine(), "--listing excludes --save-listing and --archive");
       }
-      return verification.verifyPart(cluster, plans);
+      return verification.verifyPart(cluster, Listing.openFiles(listingFiles));
     }
     if (verification.getPart().count() > 1) {
       throw new ParameterException(spec.commandLine(), "--part requires --listing");
@@ -85,8 +86,9 @@ public final class VerifyCommand implements Callable<Integer> {
     PrintWriter progress = spec.commandLine().getErr();
     ClusterRecord record = readRecord(history, progress);
     if (savedListingFile != null) {
-      RecordSource<DecidedPlan> plans = record.plans()::forEach;
-      plans.writeFile(RecordFile.LISTING, savedListingFile);
+      long through =
+          LongStream.concat(history.stream().mapToLong(HistoryEntry::getLastPosition), record.plans().stream().mapToLong(DecidedPlan::position)).max().orElse(Positions.ORIGIN);
+      new Listing(record.plans()::forEach, through).writeFile(savedListingFile);
     }
     progress.printf("replaying %d plans%n", record.plans().size());
     return verification.reportFindings(

@@ -143,6 +143,27 @@ final class BenchCommandsTest {
     }
   }
 
+  @Test
+  void refusesListingThatEndsBeforeHistoryInsteadOfReportingLostPlans() throws Exception {
+    Path history = directory.resolve("history-after-export");
+    Path listing = directory.resolve("early-listing");
+    String cluster = "--cluster=" + clusterDirectory;
+    String data = "--data=" + directory.resolve("data/seattle-0");
+    nodes.stopAllNodes();
+    try {
+      expectSuccess("bench", "export-listing", cluster, "--name=seattle-0", data, "--output", listing);
+    } finally {
+      nodes.startAllNodes();
+      nodes.waitUntilHealthy();
+    }
+    runConflicts(4, history);
+
+    CommandResult result = runCommand("verify", cluster, "--listing", listing, history);
+
+    assertThat(result.exitCode()).isEqualTo(2);
+    assertThat(result.toString()).contains("the listing is complete only through position").doesNotContain("lost_plan");
+  }
+
   /** It runs last, because the serial rule needs minutes to replay its plans of maximum size. */
   @Test
   @Order(Integer.MAX_VALUE)

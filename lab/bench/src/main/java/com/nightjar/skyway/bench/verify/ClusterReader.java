@@ -44,11 +44,7 @@ public final class ClusterReader {
 
   private static long findLastPosition(List<HistoryEntry> history) {
     return history.stream()
-        .mapToLong(entry ->
-            switch (entry) {
-              case HistoryEntry.Submission submission -> submission.session();
-              case HistoryEntry.Read read -> read.through();
-            })
+        .mapToLong(HistoryEntry::getLastPosition)
         .max()
         .orElse(Positions.ORIGIN);
   }

@@ -23,9 +23,18 @@ final class GroupDelay {
   }
 
   long getDelayMicros(long nowMicros) {
+    return sortDelays(nowMicros)[(delaysMicros.length - 1) / 2];
+  }
+
+  /** Returns the longest delay in the fastest majority. It differs if the region count is even. */
+  long getQuorumDelayMicros(long nowMicros) {
+    return sortDelays(nowMicros)[delaysMicros.length / 2];
+  }
+
+  private long[] sortDelays(long nowMicros) {
     long[] sorted = new long[delaysMicros.length];
     Arrays.setAll(sorted, region -> nowMicros < expiryMicros[region] ? delaysMicros[region] : 0);
     Arrays.sort(sorted);
-    return sorted[(sorted.length - 1) / 2];
+    return sorted;
   }
 }

@@ -33,7 +33,7 @@ public sealed interface PeerMessage extends WireMessage {
                   Response.class,
                   reader -> new Response(reader.readInt(), reader.readLong(), reader.readBytes())),
               new MessageCodec.Type<>(
-                  3, DelayReport.class, reader -> new DelayReport(reader.readInt())),
+                  3, DelayReport.class, reader -> new DelayReport(reader.readInt(), reader.readInt())),
               new MessageCodec.Type<>(
                   4, HistoryRequest.class, reader -> new HistoryRequest(reader.readLong())),
               new MessageCodec.Type<>(
@@ -94,11 +94,11 @@ public sealed interface PeerMessage extends WireMessage {
     }
   }
 
-  /** The sender's queueing delay, for its shard group. */
-  record DelayReport(int delayMicros) implements PeerMessage {
+  /** The sender's measured queueing delay, and that which a new entry would have. */
+  record DelayReport(int delayMicros, int backlogMicros) implements PeerMessage {
     @Override
     public void writeTo(BinaryWriter writer) {
-      writer.writeVarint(delayMicros);
+      writer.writeVarint(delayMicros).writeVarint(backlogMicros);
     }
   }
 

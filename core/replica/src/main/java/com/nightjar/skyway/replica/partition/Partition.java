@@ -110,6 +110,7 @@ public final class Partition {
                 shardMap,
                 engine,
                 new QuotaCheck(config, engine, registry::getEngineStatistics, counters),
+ new PartCredits(shardMap, directory, counters),
                 health,
                 registry,
                 counters),

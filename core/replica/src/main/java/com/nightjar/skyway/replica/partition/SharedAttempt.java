@@ -57,8 +57,8 @@ final class SharedAttempt {
 
   boolean isChanged;
 
-  /** When the sequencer posted the entry. */
-  long entryPostedMicros;
+  /** When the sequencer posted the entry, or later if its position was ahead of the watermarks. */
+  long waitStartMicros;
 
   long nextRequestMicros;
 

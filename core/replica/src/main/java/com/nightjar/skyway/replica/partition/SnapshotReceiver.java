@@ -154,12 +154,12 @@ final class SnapshotReceiver {
 
   /**
    * A transfer repeats every plan above {@code appendPosition}. If most are decided here already,
-   * it only adds to the overload that delays the votes.
+   * or the peers wait for the same shard, it only adds to the overload that delays the votes.
    */
   private boolean isHeldBackByVotes(long lagMicros) {
     return lagMicros > MAX_UNAPPLIED_MICROS
         || (lagMicros > MAX_UNDECIDED_MICROS
-            && 2 * engine.getStatistics().undecidedCount() > health.getBacklog().getEntryCount());
+            && 2 * engine.getStatistics().undecidedCount() > health.getBacklog().getEntryCount() && !directory.isAnyShardOverloaded());
   }
 
   /** Returns the next healthy region after the last source, or else the one that offered. */

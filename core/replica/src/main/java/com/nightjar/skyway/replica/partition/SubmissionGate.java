@@ -35,6 +35,7 @@ final class SubmissionGate {
   private final ShardMap shardMap;
   private final EngineReader engine;
   private final QuotaCheck quotas;
+  private final PartCredits credits;
   private final PartitionHealth health;
   private final StatusRegistry registry;
 
@@ -45,6 +46,7 @@ final class SubmissionGate {
       ShardMap shardMap,
       EngineReader engine,
       QuotaCheck quotas,
+      PartCredits credits,
       PartitionHealth health,
       StatusRegistry registry,
       Counters counters) {
@@ -52,6 +54,7 @@ final class SubmissionGate {
     this.shardMap = shardMap;
     this.engine = engine;
     this.quotas = quotas;
+    this.credits = credits;
     this.health = health;
     this.registry = registry;
 
@@ -123,6 +126,7 @@ final class SubmissionGate {
           ErrorCode.OVERLOADED,
           "the plan touches several partitions, and too many such plans wait for an undecided one; the plan is not saved");
     }
+    credits.chargePlan(submit, nowMicros);
     PendingPlan plan = new PendingPlan(submit, nowMicros);
     quotas.chargePlan(plan);
     waitingCount++;

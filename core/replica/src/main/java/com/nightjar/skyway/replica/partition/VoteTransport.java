@@ -37,6 +37,12 @@ final class VoteTransport {
   /** An entry normally commits within this time of being seen, and its vote follows unasked. */
   private static final long REQUEST_INTERVAL_MICROS = 150_000;
 
+  /** How often a late vote that is not overdue yet is examined. */
+  private static final long RECHECK_INTERVAL_MICROS = 50_000;
+
+  /** A vote also needs the watermarks, which pass a position that was stamped ahead much later. */
+  private static final long MIN_CLOSED_MICROS = 75_000;
+
   /** The lowest attempts are asked for first. Asking for a whole backlog would keep it growing. */
   private static final int MAX_REQUESTS_PER_INTERVAL = 256;
 
@@ -122,7 +128,7 @@ final class VoteTransport {
             getEntryStream(attempt.getPosition(), partNodes, config.getShard()),
             partitions,
             partNodes);
-    shared.entryPostedMicros = lastPostedMicros;
+    shared.waitStartMicros = lastPostedMicros;
     shared.nextRequestMicros = Long.MIN_VALUE;
     requestMissingVotes(shared, false);
     tally.updateEngine(shared);
@@ -232,11 +238,11 @@ final class VoteTransport {
     tally.visitAttempts(shared -> {
       if (!shared.isFinal
           && shared.attempt != null
-          && lastPostedMicros - shared.entryPostedMicros >= REQUEST_INTERVAL_MICROS
+          && lastPostedMicros - shared.waitStartMicros >= REQUEST_INTERVAL_MICROS
           && nowMicros >= shared.nextRequestMicros) {
-        shared.nextRequestMicros = nowMicros + REQUEST_INTERVAL_MICROS;
-        requestMissingVotes(shared, true);
-        remainingRequestCount--;
+        boolean hasRequested = requestMissingVotes(shared, true);
+        shared.nextRequestMicros = nowMicros + (hasRequested ? REQUEST_INTERVAL_MICROS : RECHECK_INTERVAL_MICROS);
+        remainingRequestCount -= hasRequested ? 1 : 0;
       }
       return remainingRequestCount > 0 && --remainingScanCount > 0;
     });
@@ -275,21 +281,38 @@ final class VoteTransport {
     }
   }
 
-  /** Requests the votes that no push will bring and, if {@code isLate}, whose push may be lost. */
-  private void requestMissingVotes(SharedAttempt shared, boolean isLate) {
+  /**
+   * Requests the votes that no push will bring, or if {@code isLate} those that are overdue. Returns whether there was any.
+   */
+  private boolean requestMissingVotes(SharedAttempt shared, boolean isLate) {
+    boolean hasRequested = false;
     for (int other : shared.partitions) {
       if (other != partition && !shared.votedPartitions.get(other)) {
         int node = directory.chooseVotingNode(config.shardMap().getPartitionShard(other));
         boolean needsRequest =
             node == config.nodeIndex()
                 ? registry.getProgress(other).appendPosition() >= shared.key.position()
-                : isLate || node != getLocalNode(other);
+                : isLate ? isVoteOverdue(shared, node) : node != getLocalNode(other) && directory.isAnswering(node);
         if (needsRequest) {
           counters.incrementCounter(Counter.VOTE_REQUESTS);
           sendState(new SharedAttempt.Address(node, other), shared, true);
+          hasRequested = true;
         }
       }
     }
+    return hasRequested;
+  }
+
+  /** The entry waits in the queue of {@code node} first. A request would only lengthen that wait. */
+  private boolean isVoteOverdue(SharedAttempt shared, int node) {
+    boolean isCommitAwaited = !shared.isConfirmed && Positions.getNodeIndex(shared.key.position()) == config.nodeIndex();
+    if (!isCommitAwaited
+        && Positions.getMicros(health.getLowestWatermark() - shared.key.position()) < MIN_CLOSED_MICROS
+ && directory.isUsable(directory.getLocalNode(config.topology().getShard(node)))) {
+      shared.waitStartMicros = lastPostedMicros - REQUEST_INTERVAL_MICROS;
+      return false;
+    }
+    return directory.hasProcessedEvents(node, shared.waitStartMicros + REQUEST_INTERVAL_MICROS);
   }
 
   private void sendState(SharedAttempt.Address target, SharedAttempt shared, boolean isRequest) {

@@ -125,9 +125,8 @@ public final class Outbox {
   }
 
   private ByteBuffer prependReport(byte[] messages) {
-    NodeLoads.OwnLoad load = registry.getLoads().getOwnLoad();
     BinaryWriter report = new BinaryWriter(16);
-    new LoadReport(registry.isHealthy(), load.delayMicros(), load.commitMicros(), load.handoff())
+    registry.getLoads().createOwnReport(registry.isHealthy())
         .writeTo(report);
     return ByteBuffer.allocate(report.getByteCount() + messages.length)
         .put(report.getBuffer(), 0, report.getByteCount())

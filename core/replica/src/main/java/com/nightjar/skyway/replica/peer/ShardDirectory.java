@@ -1,5 +1,8 @@
 package com.nightjar.skyway.replica.peer;
 
+import org.jspecify.annotations.Nullable;
+import com.nightjar.skyway.replica.status.NodeLoads;
+import com.nightjar.skyway.replica.status.LoadReport;
 import com.nightjar.skyway.model.Steering;
 import com.nightjar.skyway.replica.IntervalTimer;
 import com.nightjar.skyway.replica.ReplicaConfig;
@@ -22,6 +25,10 @@ import java.util.function.Predicate;
 public final class ShardDirectory {
   private static final long PING_INTERVAL_MICROS = 50_000;
   private static final long USE_TIMEOUT_MICROS = 10_000_000;
+  private static final long MAX_REPORT_AGE_MICROS = 1_000_000;
+
+  /** An idle node has a shorter queueing delay. */
+  private static final long MIN_BACKLOG_MICROS = 20_000;
 
   /** A node that answers, and has not been used for this long, is probed at this interval. */
   private static final long IDLE_INTERVAL_MICROS = 250_000;
@@ -142,13 +149,13 @@ public final class ShardDirectory {
   }
 
   /**
-   * Like {@link #chooseNode(int)}, but prefers a node to which a slow one hands off. The slow node
+   * Like {@link #chooseNode(int)}, but prefers a node to which a slow one hands off, unless it has a similar backlog. The slow node
    * still pushes its votes, so the earlier of the two counts.
    */
   public int chooseVotingNode(int shard) {
     if (shard != config.getShard()) {
       for (Steering.Share share : registry.getLoads().getHandoff(getLocalNode(shard)).shares()) {
-        if (isConfirmed(share.node())) {
+        if (isConfirmed(share.node()) && getQueueDelayMicros(share.node()) <= MIN_BACKLOG_MICROS + getQueueDelayMicros(getLocalNode(shard)) / 2) {
           return share.node();
         }
       }
@@ -165,6 +172,36 @@ public final class ShardDirectory {
   /** Returns false if no node of {@code shard} that this one reaches can decide plans. */
   public boolean isShardAvailable(int shard) {
     return shard == config.getShard() || isUsable(chooseNode(shard));
+  }
+
+  /** Returns the {@link LoadReport#partPermille} of {@code shard}. The own shard has no limit. */
+  public int getPartPermille(int shard) {
+    return shard != config.getShard() && findRecentReport(chooseNode(shard)) instanceof LoadReport report
+        ? report.partPermille()
+        : LoadReport.ALL_PARTS;
+  }
+
+  /** Returns whether another shard that is in use limits its parts. */
+  public boolean isAnyShardOverloaded() {
+    return peersByNode.keySet().stream().anyMatch(node -> config.topology().getShard(node) != config.getShard() && findRecentReport(node) instanceof LoadReport report && report.partPermille() < LoadReport.ALL_PARTS);
+  }
+
+  /**
+   * Returns whether {@code node} has reported that it is past its events of the monotonic time {@code postedMicros}. Another region's node reports less often, so it suffices that it answers and has no backlog.
+   */
+  public boolean hasProcessedEvents(int node, long postedMicros) {
+    if (!(registry.getLoads().findReport(node) instanceof NodeLoads.Received received)) {
+      return false;
+    }
+    long delayMicros = received.report().queueDelayMicros();
+    return postedMicros <= received.atMicros() - delayMicros
+        || (config.topology().getRegion(node) != config.getRegion() && delayMicros < MIN_BACKLOG_MICROS && isAnswering(node));
+  }
+
+  /** Returns whether {@code node} has sent a batch within about one round of probes. */
+  public boolean isAnswering(int node) {
+    return registry.getLoads().findReport(node) instanceof NodeLoads.Received received
+        && nowMicros - received.atMicros() < IDLE_INTERVAL_MICROS;
   }
 
   /** Returns whether the availability of {@code shard} rests on an answer, and is not presumed. */
@@ -263,6 +300,17 @@ public final class ShardDirectory {
             && registry.getLoads().getHandoff(localNode).shares().isEmpty()
         ? IDLE_INTERVAL_MICROS
         : USE_TIMEOUT_MICROS;
+  }
+
+  private long getQueueDelayMicros(int node) {
+    return findRecentReport(node) instanceof LoadReport report ? report.queueDelayMicros() : 0;
+  }
+
+  private @Nullable LoadReport findRecentReport(int node) {
+    return registry.getLoads().findReport(node) instanceof NodeLoads.Received received
+            && nowMicros - received.atMicros() < MAX_REPORT_AGE_MICROS
+        ? received.report()
+        : null;
   }
 
   private Optional<Integer> findNearestNode(int shard, Predicate<Peer> predicate) {

@@ -143,9 +143,10 @@ final class EventPublisher implements ReplicationListener<EventPublisher.EntryHa
         LayoutEdit.mayEndGeneration(payload.plan(), generationId)
             ? position + LayoutEdit.HANDOVER_DELAY + 1
             : position);
+    registry.getLoads().publishEntryCount(++lastEntryId);
     EntryHandle handle =
         new EntryHandle(
-            ++lastEntryId,
+            lastEntryId,
             stream,
             position,
             payload.crossesShards() || Positions.getNodeIndex(position) == nodeIndex,

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.replica.status;
 
+import java.util.concurrent.atomic.AtomicLong;
 import com.nightjar.skyway.model.Steering;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +21,10 @@ public final class NodeLoads {
   private final int ownNode;
   private final DelayMeter meter = new DelayMeter();
   private final AtomicReferenceArray<@Nullable Received> reportsByNode;
+  private final AtomicLong entryCount = new AtomicLong();
   private volatile OwnLoad ownLoad = OwnLoad.IDLE;
+  private volatile int queueDelayMicros;
+  private volatile int partPermille = LoadReport.ALL_PARTS;
 
   NodeLoads(int ownNode, int nodeCount) {
     this.ownNode = ownNode;
@@ -38,6 +42,25 @@ public final class NodeLoads {
 
   public OwnLoad getOwnLoad() {
     return ownLoad;
+  }
+
+  /** Sets the number of entries that the sequencer has seen. */
+  public void publishEntryCount(long count) {
+    entryCount.setRelease(count);
+  }
+
+  public long getEntryCount() {
+    return entryCount.get();
+  }
+
+  public void publishBacklog(int newQueueDelayMicros, int newPartPermille) {
+    queueDelayMicros = newQueueDelayMicros;
+    partPermille = newPartPermille;
+  }
+
+  public LoadReport createOwnReport(boolean isHealthy) {
+    OwnLoad load = ownLoad;
+    return new LoadReport(isHealthy, queueDelayMicros, partPermille, load.delayMicros(), load.commitMicros(), load.handoff());
   }
 
   public void recordReport(int node, LoadReport report, long nowMicros) {

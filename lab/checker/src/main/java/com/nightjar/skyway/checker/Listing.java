@@ -5,8 +5,6 @@ import com.nightjar.skyway.model.Positions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.atomic.LongAccumulator;
-import java.util.function.ToLongFunction;
 
 /**
  * Decided plans, among which is every plan at or below {@code through}. A verification above that
@@ -17,7 +15,8 @@ public record Listing(RecordSource<DecidedPlan> plans, long through) {
   public static Listing openFiles(List<Path> files) throws IOException {
     long through = Long.MAX_VALUE;
     for (Path file : files) {
-      through = Math.min(through, Positions.parsePosition("through", RecordFile.LISTING.readLabel(file)));
+      through =
+          Math.min(through, Positions.parsePosition("through", RecordFile.LISTING.readLabel(file)));
     }
     return new Listing(RecordSource.ofFiles(RecordFile.LISTING, files), through);
   }

@@ -1,6 +1,5 @@
 package com.nightjar.skyway.checker;
 
-import org.jspecify.annotations.Nullable;
 import com.nightjar.skyway.model.BinaryReader;
 import com.nightjar.skyway.model.BinaryWriter;
 import com.nightjar.skyway.model.DecidedPlan;
@@ -28,10 +27,11 @@ import java.util.zip.Deflater;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import java.util.zip.ZipException;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A gzip file of length-prefixed records, after a line that names its format and version, and may end with a label. The gzip
- * trailer detects corruption and truncation.
+ * A gzip file of length-prefixed records, after a line that names its format and version, and may
+ * end with a label. The gzip trailer detects corruption and truncation.
  */
 public record RecordFile<T>(
     String formatName, Function<BinaryReader, T> decoder, BiConsumer<T, BinaryWriter> encoder) {

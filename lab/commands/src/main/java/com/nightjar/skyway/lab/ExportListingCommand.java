@@ -1,6 +1,5 @@
 package com.nightjar.skyway.lab;
 
-import com.nightjar.skyway.checker.RecordFile;
 import com.nightjar.skyway.storage.Resources;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -23,8 +22,7 @@ final class ExportListingCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     try (Resources resources = new Resources()) {
-      node.openHomePlans(clusterOption.openDirectory(), resources)
-          .writeFile(outputFile);
+      node.openHomePlans(clusterOption.openDirectory(), resources).writeFile(outputFile);
     }
     return 0;
   }

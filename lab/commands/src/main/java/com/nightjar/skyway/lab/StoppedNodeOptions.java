@@ -1,8 +1,6 @@
 package com.nightjar.skyway.lab;
 
 import com.nightjar.skyway.checker.Listing;
-import com.nightjar.skyway.checker.RecordSource;
-import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Topology;
@@ -30,8 +28,7 @@ final class StoppedNodeOptions {
   private Path dataDirectory;
 
   /** Returns the plans whose home zone is in the node's shard. {@code resources} owns the files. */
-  Listing openHomePlans(ClusterDirectory cluster, Resources resources)
-      throws IOException {
+  Listing openHomePlans(ClusterDirectory cluster, Resources resources) throws IOException {
     Topology topology = cluster.getTopology();
     Topology.Node node = topology.nodes().get(topology.findNodeIndex(nodeName));
     Path root = new NodeDirectory(dataDirectory).getGenerationPath(cluster.getLayouts().current());
@@ -48,21 +45,24 @@ final class StoppedNodeOptions {
       if (store.getDurableThrough() < store.getDurableAppendPosition()) {
         throw new IllegalArgumentException(
             "partition %d of node %s has undecided plans above position %s; start the node, and stop it once it has decided them"
-                .formatted(partition, nodeName, Positions.formatPosition(store.getDurableThrough())));
+                .formatted(
+                    partition, nodeName, Positions.formatPosition(store.getDurableThrough())));
       }
       storeByPartition.put(partition, store);
       through = Math.min(through, store.getDurableThrough());
     }
-    return new Listing(visitor ->
-        storeByPartition.forEach((partition, store) ->
-            store.scanPlans(
-                Positions.ORIGIN,
-                Long.MAX_VALUE,
-                plan -> {
-                  if (shardMap.getHomePartition(plan.getId()) == partition) {
-                    visitor.accept(plan);
-                  }
-                  return true;
-                })), through);
+    return new Listing(
+        visitor ->
+            storeByPartition.forEach((partition, store) ->
+                store.scanPlans(
+                    Positions.ORIGIN,
+                    Long.MAX_VALUE,
+                    plan -> {
+                      if (shardMap.getHomePartition(plan.getId()) == partition) {
+                        visitor.accept(plan);
+                      }
+                      return true;
+                    })),
+        through);
   }
 }

@@ -1,24 +1,24 @@
 package com.nightjar.skyway.lab;
 
-import java.util.function.ToLongFunction;
-import java.util.concurrent.atomic.LongAccumulator;
-import com.nightjar.skyway.model.Positions;
-import picocli.CommandLine.ParameterException;
+import com.nightjar.skyway.checker.Findings;
 import com.nightjar.skyway.checker.HistoryEntry;
 import com.nightjar.skyway.checker.Listing;
-import com.nightjar.skyway.checker.Findings;
 import com.nightjar.skyway.checker.PartVerifier;
 import com.nightjar.skyway.checker.RecordFile;
 import com.nightjar.skyway.checker.RecordSource;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
 import com.nightjar.skyway.workload.Part;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.ToLongFunction;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -64,7 +64,10 @@ final class VerificationOptions {
     return reportFindings(
         PartVerifier.verifyPart(
             cluster.getAirspace(),
-            requireCoverage(RecordSource.ofFiles(RecordFile.HISTORY, historyFiles), HistoryEntry::getLastPosition, listing.through()),
+            requireCoverage(
+                RecordSource.ofFiles(RecordFile.HISTORY, historyFiles),
+                HistoryEntry::getLastPosition,
+                listing.through()),
             requireCoverage(listing.plans(), DecidedPlan::position, listing.through()),
             cluster.getOrigin().listSalvagedIntervals(),
             getPart(),
@@ -81,7 +84,8 @@ final class VerificationOptions {
    * Returns {@code source}, whose visit raises {@link ParameterException} if a record is above
    * {@code through}.
    */
-  private <T> RecordSource<T> requireCoverage(RecordSource<T> source, ToLongFunction<T> getPosition, long through) {
+  private <T> RecordSource<T> requireCoverage(
+      RecordSource<T> source, ToLongFunction<T> getPosition, long through) {
     return visitor -> {
       LongAccumulator lastPosition = new LongAccumulator(Math::max, Positions.ORIGIN);
       source.visitRecords(record -> {
@@ -89,9 +93,12 @@ final class VerificationOptions {
         visitor.accept(record);
       });
       if (lastPosition.get() > through) {
-        throw new ParameterException(spec.commandLine(),
+        throw new ParameterException(
+            spec.commandLine(),
             "the listing is complete only through position %s, but the run reaches %s; export it again once the nodes have caught up"
-                .formatted(Positions.formatPosition(through), Positions.formatPosition(lastPosition.get())));
+                .formatted(
+                    Positions.formatPosition(through),
+                    Positions.formatPosition(lastPosition.get())));
       }
     };
   }

@@ -1,13 +1,11 @@
 package com.nightjar.skyway.lab;
 
-import java.util.stream.LongStream;
-import com.nightjar.skyway.checker.Listing;
 import com.nightjar.skyway.bench.verify.ClusterReader;
 import com.nightjar.skyway.checker.ClusterRecord;
 import com.nightjar.skyway.checker.HistoryEntry;
 import com.nightjar.skyway.checker.HistoryVerifier;
+import com.nightjar.skyway.checker.Listing;
 import com.nightjar.skyway.checker.RecordFile;
-import com.nightjar.skyway.checker.RecordSource;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
@@ -19,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -87,7 +86,11 @@ public final class VerifyCommand implements Callable<Integer> {
     ClusterRecord record = readRecord(history, progress);
     if (savedListingFile != null) {
       long through =
-          LongStream.concat(history.stream().mapToLong(HistoryEntry::getLastPosition), record.plans().stream().mapToLong(DecidedPlan::position)).max().orElse(Positions.ORIGIN);
+          LongStream.concat(
+                  history.stream().mapToLong(HistoryEntry::getLastPosition),
+                  record.plans().stream().mapToLong(DecidedPlan::position))
+              .max()
+              .orElse(Positions.ORIGIN);
       new Listing(record.plans()::forEach, through).writeFile(savedListingFile);
     }
     progress.printf("replaying %d plans%n", record.plans().size());

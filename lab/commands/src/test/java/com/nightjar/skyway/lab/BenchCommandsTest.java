@@ -151,7 +151,8 @@ final class BenchCommandsTest {
     String data = "--data=" + directory.resolve("data/seattle-0");
     nodes.stopAllNodes();
     try {
-      expectSuccess("bench", "export-listing", cluster, "--name=seattle-0", data, "--output", listing);
+      expectSuccess(
+          "bench", "export-listing", cluster, "--name=seattle-0", data, "--output", listing);
     } finally {
       nodes.startAllNodes();
       nodes.waitUntilHealthy();
@@ -161,7 +162,9 @@ final class BenchCommandsTest {
     CommandResult result = runCommand("verify", cluster, "--listing", listing, history);
 
     assertThat(result.exitCode()).isEqualTo(2);
-    assertThat(result.toString()).contains("the listing is complete only through position").doesNotContain("lost_plan");
+    assertThat(result.toString())
+        .contains("the listing is complete only through position")
+        .doesNotContain("lost_plan");
   }
 
   /** It runs last, because the serial rule needs minutes to replay its plans of maximum size. */

@@ -38,7 +38,8 @@ final class OverloadedShardTest {
         .filteredOn(exchange -> exchange.error != null)
         .isNotEmpty()
         .allSatisfy(exchange -> {
-          assertThat(Objects.requireNonNull(exchange.error).getCode()).isEqualTo(ErrorCode.OVERLOADED);
+          assertThat(Objects.requireNonNull(exchange.error).getCode())
+              .isEqualTo(ErrorCode.OVERLOADED);
           assertThat(exchange.receiveMicros - exchange.sendMicros).isLessThan(10_000);
         });
     assertThat(exchanges)
@@ -86,7 +87,9 @@ final class OverloadedShardTest {
     exchanges.addAll(load.sendPlans(3_000));
 
     load.awaitResponses(exchanges);
-    assertThat(exchanges).noneMatch(exchange -> exchange.error != null && exchange.error.getCode() == ErrorCode.OVERLOADED);
+    assertThat(exchanges)
+        .noneMatch(
+            exchange -> exchange.error != null && exchange.error.getCode() == ErrorCode.OVERLOADED);
     load.script.checkPromises();
   }
 
@@ -109,9 +112,11 @@ final class OverloadedShardTest {
     }
   }
 
-  private static void assertVerdictWithin(History.Exchange<Submission, Acknowledgement> exchange, long limitMicros) {
+  private static void assertVerdictWithin(
+      History.Exchange<Submission, Acknowledgement> exchange, long limitMicros) {
     assertThat(exchange.error).isNull();
-    assertThat(Objects.requireNonNull(Objects.requireNonNull(exchange.result).verdict()).status()).isEqualTo(Status.ADMITTED);
+    assertThat(Objects.requireNonNull(Objects.requireNonNull(exchange.result).verdict()).status())
+        .isEqualTo(Status.ADMITTED);
     assertThat(exchange.receiveMicros - exchange.sendMicros).isLessThan(limitMicros);
   }
 
@@ -139,7 +144,8 @@ final class OverloadedShardTest {
     Plan createFlight(long... flightCells) {
       Window window = Window.ofSeconds(startSeconds, startSeconds + 60);
       startSeconds += 60;
-      return script.createPlan(1, List.of(new Reservation(CellSet.of(flightCells), 1, window)), List.of());
+      return script.createPlan(
+          1, List.of(new Reservation(CellSet.of(flightCells), 1, window)), List.of());
     }
 
     List<History.Exchange<Submission, Acknowledgement>> sendPlans(int count) {
@@ -152,13 +158,15 @@ final class OverloadedShardTest {
     }
 
     void awaitResponses(List<History.Exchange<Submission, Acknowledgement>> exchanges) {
-      script.loop.runUntil(() -> exchanges.stream().allMatch(History.Exchange::isAnswered), 15 * SECOND_MICROS);
+      script.loop.runUntil(
+          () -> exchanges.stream().allMatch(History.Exchange::isAnswered), 15 * SECOND_MICROS);
     }
 
     /** It also checks every promise, which ends the simulation. */
     void assertAllDecided(List<History.Exchange<Submission, Acknowledgement>> exchanges) {
       awaitResponses(exchanges);
-      assertThat(exchanges).allSatisfy(exchange -> assertVerdictWithin(exchange, 2 * SECOND_MICROS));
+      assertThat(exchanges)
+          .allSatisfy(exchange -> assertVerdictWithin(exchange, 2 * SECOND_MICROS));
       script.checkPromises();
     }
   }

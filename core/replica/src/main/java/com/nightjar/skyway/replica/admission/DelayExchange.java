@@ -1,12 +1,15 @@
 package com.nightjar.skyway.replica.admission;
 
-import com.nightjar.skyway.replica.status.NodeLoads;
 import com.nightjar.skyway.replica.ReplicaConfig;
 import com.nightjar.skyway.replica.message.PeerMessage;
 import com.nightjar.skyway.replica.peer.Outbox;
+import com.nightjar.skyway.replica.status.NodeLoads;
 import com.nightjar.skyway.replica.status.StatusRegistry;
 
-/** Sends this node's queueing delay to its shard group, and publishes the {@link GroupDelay} and the share of the {@link PartThrottle}. */
+/**
+ * Sends this node's queueing delay to its shard group, and publishes the {@link GroupDelay} and the
+ * share of the {@link PartThrottle}.
+ */
 public final class DelayExchange {
   /** A group without congestion sends no reports. */
   private static final long MIN_REPORTED_DELAY_MICROS = 20_000;
@@ -37,17 +40,19 @@ public final class DelayExchange {
     long sampleMicros = registry.getQueueDelayMicros();
     long delayMicros = Math.min(sampleMicros, previousSampleMicros);
     NodeLoads loads = registry.getLoads();
-    long backlogMicros = estimator.estimateBacklogMicros(sampleMicros, loads.getEntryCount(), nowMicros);
-    PeerMessage.DelayReport report = new PeerMessage.DelayReport(clampMicros(delayMicros), clampMicros(backlogMicros));
+    long backlogMicros =
+        estimator.estimateBacklogMicros(sampleMicros, loads.getEntryCount(), nowMicros);
+    PeerMessage.DelayReport report =
+        new PeerMessage.DelayReport(clampMicros(delayMicros), clampMicros(backlogMicros));
     recordReport(config.getRegion(), report, nowMicros);
     registry.publishGroupDelay(groupDelay.getDelayMicros(nowMicros));
-    loads.publishBacklog(clampMicros(sampleMicros), throttle.updateShare(groupBacklog.getQuorumDelayMicros(nowMicros), nowMicros));
+    loads.publishBacklog(
+        clampMicros(sampleMicros),
+        throttle.updateShare(groupBacklog.getQuorumDelayMicros(nowMicros), nowMicros));
     if (Math.max(delayMicros, previousDelayMicros) >= MIN_REPORTED_DELAY_MICROS) {
       for (int region = 0; region < config.getRegionCount(); region++) {
         if (region != config.getRegion()) {
-          outbox.sendToNode(
-              config.getPeerNode(region),
-              report);
+          outbox.sendToNode(config.getPeerNode(region), report);
         }
       }
     }

@@ -1,8 +1,8 @@
 package com.nightjar.skyway.replica.admission;
 
-import java.util.Collections;
-import java.util.ArrayDeque;
 import com.nightjar.skyway.replica.status.LoadReport;
+import java.util.ArrayDeque;
+import java.util.Collections;
 
 /**
  * Computes the share of their new crossing plans that other shards may send to this one. Admission
@@ -20,7 +20,9 @@ final class PartThrottle {
 
   private static final long SAMPLE_INTERVAL_MICROS = 200_000;
 
-  /** Limiting starts at a long delay that exceeds this many long samples. A stall's backlog falls. */
+  /**
+   * Limiting starts at a long delay that exceeds this many long samples. A stall's backlog falls.
+   */
   private static final int START_SAMPLE_COUNT = 5;
 
   /** From this delay on, one earlier sample suffices. */

@@ -33,7 +33,9 @@ public sealed interface PeerMessage extends WireMessage {
                   Response.class,
                   reader -> new Response(reader.readInt(), reader.readLong(), reader.readBytes())),
               new MessageCodec.Type<>(
-                  3, DelayReport.class, reader -> new DelayReport(reader.readInt(), reader.readInt())),
+                  3,
+                  DelayReport.class,
+                  reader -> new DelayReport(reader.readInt(), reader.readInt())),
               new MessageCodec.Type<>(
                   4, HistoryRequest.class, reader -> new HistoryRequest(reader.readLong())),
               new MessageCodec.Type<>(

@@ -42,11 +42,13 @@ final class PartCredits {
     }
     for (int shard : shardMap.listShards(submit.zones())) {
       int permille = directory.getPartPermille(shard);
-      if (permille < LoadReport.ALL_PARTS && !takeCredit(submit.plan(), shard, permille, nowMicros)) {
+      if (permille < LoadReport.ALL_PARTS
+          && !takeCredit(submit.plan(), shard, permille, nowMicros)) {
         counters.incrementCounter(Counter.CROSSING_REFUSALS);
         throw new RequestException(
             ErrorCode.OVERLOADED,
-            "the plan touches shard %d, which is overloaded; the plan is not saved".formatted(shard));
+            "the plan touches shard %d, which is overloaded; the plan is not saved"
+                .formatted(shard));
       }
     }
   }

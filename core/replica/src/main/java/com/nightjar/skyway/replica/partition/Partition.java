@@ -110,7 +110,7 @@ public final class Partition {
                 shardMap,
                 engine,
                 new QuotaCheck(config, engine, registry::getEngineStatistics, counters),
- new PartCredits(shardMap, directory, counters),
+                new PartCredits(shardMap, directory, counters),
                 health,
                 registry,
                 counters),

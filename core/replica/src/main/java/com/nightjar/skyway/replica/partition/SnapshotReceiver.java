@@ -159,7 +159,8 @@ final class SnapshotReceiver {
   private boolean isHeldBackByVotes(long lagMicros) {
     return lagMicros > MAX_UNAPPLIED_MICROS
         || (lagMicros > MAX_UNDECIDED_MICROS
-            && 2 * engine.getStatistics().undecidedCount() > health.getBacklog().getEntryCount() && !directory.isAnyShardOverloaded());
+            && 2 * engine.getStatistics().undecidedCount() > health.getBacklog().getEntryCount()
+            && !directory.isAnyShardOverloaded());
   }
 
   /** Returns the next healthy region after the last source, or else the one that offered. */

@@ -241,7 +241,8 @@ final class VoteTransport {
           && lastPostedMicros - shared.waitStartMicros >= REQUEST_INTERVAL_MICROS
           && nowMicros >= shared.nextRequestMicros) {
         boolean hasRequested = requestMissingVotes(shared, true);
-        shared.nextRequestMicros = nowMicros + (hasRequested ? REQUEST_INTERVAL_MICROS : RECHECK_INTERVAL_MICROS);
+        shared.nextRequestMicros =
+            nowMicros + (hasRequested ? REQUEST_INTERVAL_MICROS : RECHECK_INTERVAL_MICROS);
         remainingRequestCount -= hasRequested ? 1 : 0;
       }
       return remainingRequestCount > 0 && --remainingScanCount > 0;
@@ -282,7 +283,8 @@ final class VoteTransport {
   }
 
   /**
-   * Requests the votes that no push will bring, or if {@code isLate} those that are overdue. Returns whether there was any.
+   * Requests the votes that no push will bring, or if {@code isLate} those that are overdue.
+   * Returns whether there was any.
    */
   private boolean requestMissingVotes(SharedAttempt shared, boolean isLate) {
     boolean hasRequested = false;
@@ -292,7 +294,9 @@ final class VoteTransport {
         boolean needsRequest =
             node == config.nodeIndex()
                 ? registry.getProgress(other).appendPosition() >= shared.key.position()
-                : isLate ? isVoteOverdue(shared, node) : node != getLocalNode(other) && directory.isAnswering(node);
+                : isLate
+                    ? isVoteOverdue(shared, node)
+                    : node != getLocalNode(other) && directory.isAnswering(node);
         if (needsRequest) {
           counters.incrementCounter(Counter.VOTE_REQUESTS);
           sendState(new SharedAttempt.Address(node, other), shared, true);
@@ -303,12 +307,16 @@ final class VoteTransport {
     return hasRequested;
   }
 
-  /** The entry waits in the queue of {@code node} first. A request would only lengthen that wait. */
+  /**
+   * The entry waits in the queue of {@code node} first. A request would only lengthen that wait.
+   */
   private boolean isVoteOverdue(SharedAttempt shared, int node) {
-    boolean isCommitAwaited = !shared.isConfirmed && Positions.getNodeIndex(shared.key.position()) == config.nodeIndex();
+    boolean isCommitAwaited =
+        !shared.isConfirmed && Positions.getNodeIndex(shared.key.position()) == config.nodeIndex();
     if (!isCommitAwaited
-        && Positions.getMicros(health.getLowestWatermark() - shared.key.position()) < MIN_CLOSED_MICROS
- && directory.isUsable(directory.getLocalNode(config.topology().getShard(node)))) {
+        && Positions.getMicros(health.getLowestWatermark() - shared.key.position())
+            < MIN_CLOSED_MICROS
+        && directory.isUsable(directory.getLocalNode(config.topology().getShard(node)))) {
       shared.waitStartMicros = lastPostedMicros - REQUEST_INTERVAL_MICROS;
       return false;
     }

@@ -10,8 +10,6 @@ import com.nightjar.skyway.replica.message.PartitionMessage;
 import com.nightjar.skyway.replica.message.PeerMessage;
 import com.nightjar.skyway.replica.message.SequencerMessage;
 import com.nightjar.skyway.replica.message.WorkerMessage;
-import com.nightjar.skyway.replica.status.LoadReport;
-import com.nightjar.skyway.replica.status.NodeLoads;
 import com.nightjar.skyway.replica.status.StatusRegistry;
 import com.nightjar.skyway.replication.Replicators;
 import java.nio.ByteBuffer;
@@ -126,8 +124,7 @@ public final class Outbox {
 
   private ByteBuffer prependReport(byte[] messages) {
     BinaryWriter report = new BinaryWriter(16);
-    registry.getLoads().createOwnReport(registry.isHealthy())
-        .writeTo(report);
+    registry.getLoads().createOwnReport(registry.isHealthy()).writeTo(report);
     return ByteBuffer.allocate(report.getByteCount() + messages.length)
         .put(report.getBuffer(), 0, report.getByteCount())
         .put(messages)

@@ -1,12 +1,11 @@
 package com.nightjar.skyway.replica.peer;
 
-import org.jspecify.annotations.Nullable;
-import com.nightjar.skyway.replica.status.NodeLoads;
-import com.nightjar.skyway.replica.status.LoadReport;
 import com.nightjar.skyway.model.Steering;
 import com.nightjar.skyway.replica.IntervalTimer;
 import com.nightjar.skyway.replica.ReplicaConfig;
 import com.nightjar.skyway.replica.message.PeerMessage;
+import com.nightjar.skyway.replica.status.LoadReport;
+import com.nightjar.skyway.replica.status.NodeLoads;
 import com.nightjar.skyway.replica.status.StatusRegistry;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -15,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the node that stands for another shard: the one in this region, or while that one is
@@ -149,13 +149,15 @@ public final class ShardDirectory {
   }
 
   /**
-   * Like {@link #chooseNode(int)}, but prefers a node to which a slow one hands off, unless it has a similar backlog. The slow node
-   * still pushes its votes, so the earlier of the two counts.
+   * Like {@link #chooseNode(int)}, but prefers a node to which a slow one hands off, unless it has
+   * a similar backlog. The slow node still pushes its votes, so the earlier of the two counts.
    */
   public int chooseVotingNode(int shard) {
     if (shard != config.getShard()) {
       for (Steering.Share share : registry.getLoads().getHandoff(getLocalNode(shard)).shares()) {
-        if (isConfirmed(share.node()) && getQueueDelayMicros(share.node()) <= MIN_BACKLOG_MICROS + getQueueDelayMicros(getLocalNode(shard)) / 2) {
+        if (isConfirmed(share.node())
+            && getQueueDelayMicros(share.node())
+                <= MIN_BACKLOG_MICROS + getQueueDelayMicros(getLocalNode(shard)) / 2) {
           return share.node();
         }
       }
@@ -176,18 +178,25 @@ public final class ShardDirectory {
 
   /** Returns the {@link LoadReport#partPermille} of {@code shard}. The own shard has no limit. */
   public int getPartPermille(int shard) {
-    return shard != config.getShard() && findRecentReport(chooseNode(shard)) instanceof LoadReport report
+    return shard != config.getShard()
+            && findRecentReport(chooseNode(shard)) instanceof LoadReport report
         ? report.partPermille()
         : LoadReport.ALL_PARTS;
   }
 
   /** Returns whether another shard that is in use limits its parts. */
   public boolean isAnyShardOverloaded() {
-    return peersByNode.keySet().stream().anyMatch(node -> config.topology().getShard(node) != config.getShard() && findRecentReport(node) instanceof LoadReport report && report.partPermille() < LoadReport.ALL_PARTS);
+    return peersByNode.keySet().stream()
+        .anyMatch(node ->
+            config.topology().getShard(node) != config.getShard()
+                && findRecentReport(node) instanceof LoadReport report
+                && report.partPermille() < LoadReport.ALL_PARTS);
   }
 
   /**
-   * Returns whether {@code node} has reported that it is past its events of the monotonic time {@code postedMicros}. Another region's node reports less often, so it suffices that it answers and has no backlog.
+   * Returns whether {@code node} has reported that it is past its events of the monotonic time
+   * {@code postedMicros}. Another region's node reports less often, so it suffices that it answers
+   * and has no backlog.
    */
   public boolean hasProcessedEvents(int node, long postedMicros) {
     if (!(registry.getLoads().findReport(node) instanceof NodeLoads.Received received)) {
@@ -195,7 +204,9 @@ public final class ShardDirectory {
     }
     long delayMicros = received.report().queueDelayMicros();
     return postedMicros <= received.atMicros() - delayMicros
-        || (config.topology().getRegion(node) != config.getRegion() && delayMicros < MIN_BACKLOG_MICROS && isAnswering(node));
+        || (config.topology().getRegion(node) != config.getRegion()
+            && delayMicros < MIN_BACKLOG_MICROS
+            && isAnswering(node));
   }
 
   /** Returns whether {@code node} has sent a batch within about one round of probes. */

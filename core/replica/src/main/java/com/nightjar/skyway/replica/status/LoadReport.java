@@ -14,12 +14,20 @@ import com.nightjar.skyway.model.Steering;
  * @param commitMicros its round trip to a majority
  * @param handoff the nodes of its shard group that should stamp and vote in its place
  */
-public record LoadReport(boolean isHealthy, int queueDelayMicros, int partPermille, int delayMicros, int commitMicros, Steering handoff) {
+public record LoadReport(
+    boolean isHealthy,
+    int queueDelayMicros,
+    int partPermille,
+    int delayMicros,
+    int commitMicros,
+    Steering handoff) {
   public static final int ALL_PARTS = 1_000;
 
   public static LoadReport readFrom(BinaryReader reader, int nodeCount) {
     return new LoadReport(
-        reader.readBoolean(), reader.readInt(), reader.readInt(ALL_PARTS),
+        reader.readBoolean(),
+        reader.readInt(),
+        reader.readInt(ALL_PARTS),
         reader.readInt(),
         reader.readInt(),
         new Steering(
@@ -29,7 +37,9 @@ public record LoadReport(boolean isHealthy, int queueDelayMicros, int partPermil
 
   public void writeTo(BinaryWriter writer) {
     writer
-        .writeBoolean(isHealthy).writeVarint(queueDelayMicros).writeVarint(partPermille)
+        .writeBoolean(isHealthy)
+        .writeVarint(queueDelayMicros)
+        .writeVarint(partPermille)
         .writeVarint(delayMicros)
         .writeVarint(commitMicros)
         .writeList(

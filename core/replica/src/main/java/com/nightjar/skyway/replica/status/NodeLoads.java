@@ -1,7 +1,7 @@
 package com.nightjar.skyway.replica.status;
 
-import java.util.concurrent.atomic.AtomicLong;
 import com.nightjar.skyway.model.Steering;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
@@ -60,7 +60,13 @@ public final class NodeLoads {
 
   public LoadReport createOwnReport(boolean isHealthy) {
     OwnLoad load = ownLoad;
-    return new LoadReport(isHealthy, queueDelayMicros, partPermille, load.delayMicros(), load.commitMicros(), load.handoff());
+    return new LoadReport(
+        isHealthy,
+        queueDelayMicros,
+        partPermille,
+        load.delayMicros(),
+        load.commitMicros(),
+        load.handoff());
   }
 
   public void recordReport(int node, LoadReport report, long nowMicros) {

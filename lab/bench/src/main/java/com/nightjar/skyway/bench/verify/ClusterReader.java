@@ -43,10 +43,7 @@ public final class ClusterReader {
   }
 
   private static long findLastPosition(List<HistoryEntry> history) {
-    return history.stream()
-        .mapToLong(HistoryEntry::getLastPosition)
-        .max()
-        .orElse(Positions.ORIGIN);
+    return history.stream().mapToLong(HistoryEntry::getLastPosition).max().orElse(Positions.ORIGIN);
   }
 
   /** A region that is down is reported and left out, because a minority may be. */

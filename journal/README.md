@@ -3,6 +3,7 @@
 One file for each design decision: the problem, the options with their numbers, and what failed. The figures are those of the
 time; the [manual](../README.md#documentation) describes today's product. Each `bug-NAME.md` records a bug: its finder, cause, fix, test and cost.
 Its `Reports` line names each report by its tester's area and number; `known` marks one from this journal. `grep -L 'Status: fixed' bug-*` lists the open ones.
+A bug file names the code and tests of its time; its scripts are in `lab/known-bugs` at commit 9e396532. [remainders](remainders.md) says what became of each case that a fix left open.
 The two `recovery-model-*.patch` files are separate changes to the C++ model of one stream, which is outside the tree. Apply one with `patch -p1`, and run its `run.sh`.
 
 | area | entry | question |

@@ -12,3 +12,5 @@ Test: `DelayedFilingTest.waitingRequestsKeepNoCopyForEachDelay`.
 
 Cost: a copy is built once for the lookup and once for its dry run (unmeasured). Such flights are still slow: in a rerun on
 four busy cores the node survived, but 51 of the 100 requests had no answer within 240 s.
+
+In 0.4.0, one run of 100 such flights on three nodes with two shared cores gave every verdict within 29 s.

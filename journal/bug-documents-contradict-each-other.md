@@ -1,18 +1,18 @@
 # The documents contradicted each other
 
 Reports: documents 1 to 19
-Status: partly fixed
+Status: fixed; row 1 is [a bug of its own](bug-majority-waits-for-attestation.md)
 
-An independent tester (a model) listed the promises, and found 19 places where documents disagree. The brief decides, then the contract, then the stronger statement.
+An independent tester (a model) listed the promises, and found 19 places where documents disagree. The four promises decide, then the contract, then the stronger statement.
 Only words changed where a sentence omitted an intended rule of another page. Those changes have no test.
 
 | | topic | settlement |
 |---|---|---|
-| 1 | Progress on any majority side | The brief holds. Open: [bug-majority-waits-for-attestation.md](bug-majority-waits-for-attestation.md). |
+| 1 | Progress on any majority side | The promise holds. Open: [bug-majority-waits-for-attestation.md](bug-majority-waits-for-attestation.md). |
 | 2 | Saved only when acknowledged | No conflict once "acknowledged" means on a majority of disks: an answer can be lost after that. api.md now uses the word so. |
 | 3 | Only conflicting plans are ordered | The contract requires a position for every plan. architecture.md now says that nobody agrees on that order, and what waits for it. |
 | 4 | Resending after an archive | See [bug-archive-second-verdict.md](bug-archive-second-verdict.md). |
-| 5 | `wait_ms=0` | An entry above a layout change's switch is void even on a majority of disks. An earlier 202 could therefore lose an acknowledged plan, which the brief forbids. api.md now has the changelog's rule. That deviates from the contract, which the brief outranks. |
+| 5 | `wait_ms=0` | An entry above a layout change's switch is void even on a majority of disks. An earlier 202 could therefore lose an acknowledged plan, which the first promise forbids. api.md now has the changelog's rule. That deviates from the contract, which that promise outranks. |
 | 6 | Reads without a majority | A cut-off node's 404 or empty listing could be false, so 503 stays. api.md omitted that `consistency=local` keeps a feed open. |
 | 7 | Old windows | The contract lets the manual add rules, and requires that a flight can be amended within what it holds. Unchanged. |
 | 8 | Amendments | flights.md omitted `target_inactive`, and meant the inquiry by "the record". |

@@ -60,3 +60,5 @@ When it returned, a member stopped on conflicting committed entries.
 A forced recovery now always starts the epoch above every promise. A forced member that a reachable peer's recovery includes waits for that peer, so that several forced survivors still start one epoch.
 `secondRecoverySupersedesLeaderOfEpochWhoseEntriesItLacks` failed before, and the model fails with the earlier rule (`EPOCH_FROM_TAIL`).
 The cost: a survivor that is forced again before its first entry now starts a further epoch. A disk that missed both is superseded even if it ends at the origin.
+
+**Fix in 0.4.0.** The forced recovery and its tests are deleted, and an offline [salvage](salvage.md) replaces it.

@@ -58,3 +58,5 @@ A full stop, and a crash in the first 30 s of a silence: the missing nodes may h
 
 **Tests.** `ResumptionTest`, `RestartScheduleTest` and `RestartRecordFileTest`. Four of seven simulator seeds restart nodes within one boot.
 `lab/known-bugs/run.py majority-waits-for-attestation` runs the fixed and the open cases.
+
+Those cases are now `test_connected_majority_decides_without_operator` in `lab/system-tests/test_restarts.py`.

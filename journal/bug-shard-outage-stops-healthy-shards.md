@@ -50,3 +50,5 @@ Its cancellation still needs that shard if the parts arrived in reverse order. T
 `clients/reordered_part_needs_other_shard.py` has both cases.
 
 Since 0.4.0 [a flight is one plan](amend-call.md), which ends the cases of split flights. Test: `AmendmentModelTest.flightInHealthyShardIsAmendedClearedAndCancelledWhileItsFirstShardIsDown`.
+
+A [provisional suspension](online-addresses.md) now works during the outage. Only the handover remains open, and `test_healthy_shard_decides_when_the_other_fails_in_the_second_after_a_handover` expects it.

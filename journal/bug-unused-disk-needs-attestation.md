@@ -16,3 +16,5 @@ Five other schedules, and the random seeds after their repair, now have `UnusedD
 
 **Open.** The group waits for the operator: `layout/new_group_waits_after_one_erased_disk.py` shows it, and passes with `--attest`. No automatic rule on these disks is safe.
 If the remaining witness was down when the node first voted, the two cases leave the same disks. A veto by witnesses that saw the vote would therefore only make the loss rarer, and was not built.
+
+`test_new_group_resumes_when_one_node_missed_the_change_and_another_lost_its_disk` expects the wait, and its end after an attestation.

@@ -103,7 +103,7 @@ shard then counted as queueing delay. The engine now reports the distance from i
 | A scan without branches (removed in `2920cac`) | the same in the rush, and 15% slower in `chain` |
 | An area remembers its slot in the bucket table | no gain |
 | Rows of one cache line, probed in two rounds | 1% faster in the rush, 1% slower in `long-routes` |
-| Varints of several bytes without a loop | no gain, as in the last round |
+| Varints of several bytes without a loop | no gain, as in an earlier attempt |
 | A multiplication instead of the division by the slot length, with a cheaper overlap test | 1 to 2% for a fixed length; not generalized |
 | A bit for each undecided attempt, to overlap the misses before applying | under 1% |
 | Prefetching all of a plan's content, or the arena's unused words | no gain |

@@ -5,7 +5,7 @@
 A rolling restart should leave no outcome unknown. Five failed regions should cost the others a p99.9 of 270 ms and a maximum of 320, rejoin included; 652 had been measured. A node should
 serve 10 s after its restart, and 20 s with 61 million live plans. **The first two are met for a kill. Both restart times are missed.**
 
-The runs have the method of [performance](../docs/performance.md#a-slow-or-failed-minority), with each thread's CPU time sampled twice a second. The first build (4d3582cb) ran on other
+The runs have the method of `docs/performance.md` at commit 9e396532, with each thread's CPU time sampled twice a second. The first build (4d3582cb) ran on other
 machines than the rest, and its answers were not checked.
 
 ## The drain

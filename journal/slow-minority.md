@@ -107,7 +107,7 @@ Each row is one change, in simulated time. Each except the second has a test tha
 The one-stall rule first used the position clocks' lag, so a clock step of 80 ms caused a lead. It now uses the monotonic age of the frames.
 I did not extend it to stalls of 80 ms: any long collection would then make a region forward its plans.
 
-[Performance](../docs/performance.md#a-slow-or-failed-minority) has the runs on nodes: 1c8c43bf for the first and the third row, 143ff61c before its rebase for most others, and 4d3582cb, without
+`docs/performance.md` at commit 9e396532 has the runs on nodes: 1c8c43bf for the first and the third row, 143ff61c before its rebase for most others, and 4d3582cb, without
 these changes, for the last two. Those machines were too noisy to confirm a target of 5 ms. The median second's p99 was 111 without a fault, with three stalling regions (115 before, on other machines), with a
 delayed region and with a dead one. Over a whole run, three stalling regions gave 131 against 113, and the delay's first second had a maximum of 382. In the slow run without a fault, the two nodes that I examined
 kept their usual decision lag, so the time was lost outside the replication.

@@ -20,8 +20,7 @@ import com.nightjar.skyway.model.Verdict;
  */
 record Format1QuarantineGuard(EngineListener listener) implements EngineListener {
   // Unset by default, because a listed plan's verdict may change. It lets the node start, so set it
-  // once 0.1.0 has reported no other verdict for that plan. See
-  // journal/bug-format-1-after-upgrade.md.
+  // after telling the plan's operator. See journal/bug-format-1-after-upgrade.md.
   private static final String ACCEPTED_IDS_VARIABLE = "SKYWAY_ACCEPT_QUARANTINE";
 
   /** Guards only an airspace in which a search can reach the limit. */

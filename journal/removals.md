@@ -44,3 +44,24 @@ The simulator and `skyway verify` each checked the same promises, and each was s
 
 The simulator keeps what needs its true clock or the replica's own queries. It also still requires the serial rule's exact conflict, where the verifier accepts
 any minimal one. Its 200 fixed seeds passed the added checks unchanged.
+
+## Leftovers of 0.4.0: few
+
+The product grew from 113,808 to 135,312 lines of Java. The guess was that replaced designs had stayed beside their successors. It was wrong: under 200 lines were unused or repeated.
+
+| search | found |
+|---|---|
+| reachability in the bytecode, from the commands and the client's public methods | no unused class; 7 unused methods and 3 unused fields, deleted |
+| the same from `lab/` and the tests | 29 methods that only tests call. Five are gone; the rest are the client's API, the simulator's controls or short overloads. `MergedWorkload` moved to `lab/` |
+| constants, counters, metrics and options without a use | `--zone-policy`, which 0.2.0's upgrade steps already removed |
+| repeated lines, and methods with similar tokens | eight constructions of a plan without reservations, a plan's replaced ids and the measurement of disk space, each now written once |
+
+The growth is new function. `server` gained 9,800 lines, among them 3,100 for salvage and 1,500 for datagram transport; `link` has 1,800, and `storage` gained 2,300 for index images, the id index and block repair.
+
+Four classes had a second job, which moved to `PlanBodyCodec`, `IdentityFile`, `LargeResponses` and `FirstStartGuard`. `StatusRegistry` and `ReplicaCalls` remain candidates.
+
+Kept on purpose:
+
+- **`SubmitAnswer` and the other API bodies keep their names.** Programs for 0.3.0 and generated clients name them, and a record has no alias. Deprecated supertypes would add 14 files, and still break `List<PlanAnswer>`. Internal classes and methods say `Response`.
+- **`findPlansNear` and `findLocalPlansNear`**, for the same programs.
+- **The hand-written `with…` methods.** RecordBuilder was not tried.

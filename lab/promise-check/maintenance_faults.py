@@ -3,6 +3,7 @@
 import asyncio
 import json
 import os
+import shutil
 import signal
 
 from cluster import SKYWAY
@@ -12,6 +13,7 @@ FILE_ADOPTION_SECONDS = 3
 MAX_ATTEMPT_COUNT = 30
 MAINTENANCE_SCENARIOS = [
     "upgrade_nodes", "upgrade_half", "roll_back_nodes", "finalize_upgrade", "replace_ca", "move_nodes", "damage_blocks",
+    "damage_stopped_nodes",
 ]  # fmt: skip
 
 
@@ -82,24 +84,41 @@ class MaintenanceFaults(LayoutFaults):
             cluster.directory_label_by_node[name] = label.replace("-before-", "-at-")
             cluster.copy_cluster_directory(name)
         cluster.signal_nodes(labels[::2], signal.SIGSTOP)
-        with self.record_interval(available=self.list_other_nodes(nodes)):
-            cluster.start_nodes(nodes)
-            cluster.connect_clients()
-            await cluster.wait_until_healthy(nodes, None)
+        cluster.start_nodes(nodes)
+        cluster.connect_clients()
+        # A running process ends meanwhile. As in a crash, the plans that were forwarded to it can get 504.
+        await cluster.wait_until_healthy(nodes, None)
+        with self.record_interval(recovered=self.all_nodes):
             cluster.signal_nodes(labels, signal.SIGCONT)
+            await asyncio.sleep(2)
             for label in labels:
                 await asyncio.to_thread(cluster.processes[label].wait, 60)
                 del cluster.processes[label]
         for name in self.list_other_nodes(nodes):
             cluster.copy_cluster_directory(name)
 
-    async def damage_blocks(self):
-        """Flips a bit in another block on each running node. No node may exit, and the final listing reads them all."""
+    def flip_bits(self):
+        """Damages another block on each node. No node may exit, and the final listing reads all blocks."""
         for index, name in enumerate(self.all_nodes):
             for path in self.cluster.get_data_directory(name).glob("**/store*/plans.blocks"):
                 if "corrupt-" not in str(path) and (size := path.stat().st_size) > 100_000:
                     with open(path, "r+b") as file:
                         offset = int(size * 0.8 * (index + 0.5) / len(self.all_nodes))
                         os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ 1]), offset)
+
+    async def damage_blocks(self):
+        self.flip_bits()
         await self.hold_fault([], 16)
+        await self.print_metric("skyway_repaired_blocks_total")
+
+    async def damage_stopped_nodes(self):
+        """Without its image, a starting node reads every block. The starts are staggered."""
+        await self.cluster.stop_nodes(self.all_nodes)
+        self.flip_bits()
+        for name in self.random.sample(self.all_nodes, len(self.all_nodes)):
+            for path in list(self.cluster.get_data_directory(name).glob("**/store*/image")):
+                shutil.rmtree(path)
+            self.cluster.start_nodes([name])
+            await asyncio.sleep(self.random.choice([0, 0, 2, 6]))
+        await self.wait_until_healthy()
         await self.print_metric("skyway_repaired_blocks_total")

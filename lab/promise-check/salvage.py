@@ -221,7 +221,7 @@ class SalvageRun:
         cluster.start_nodes(*(node["name"] for node in topology["nodes"]))
 
     def adopt_stores(self) -> bool:
-        """Kills and repeats `restore --adopt`. Returns False if it refuses because a shard has no usable store."""
+        """Kills and repeats `restore --adopt`. Returns False if it refuses the surviving stores."""
         cluster, data_root = self.cluster, self.cluster.directory / "surviving-data"
         data_root.mkdir()
         for source in self.input_directory.glob("region*"):
@@ -233,7 +233,8 @@ class SalvageRun:
         if not (cluster.directory / "adopted").exists():
             result = cluster.run_command(*arguments, check=False)
             print(f"  adoption: {result.output.strip()}")
-            require(result.exit_code == 0 or "no node of shard" in result.stderr, f"{arguments} ended with {result}")
+            is_refused = "restore without --adopt" in result.stderr or "no node with usable stores" in result.stderr
+            require(result.exit_code == 0 or is_refused, f"{arguments} ended with {result}")
         self.counts["adoptions"] += (cluster.directory / "adopted").exists()
         return (cluster.directory / "adopted").exists()
 

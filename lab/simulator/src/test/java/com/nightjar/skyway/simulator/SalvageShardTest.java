@@ -103,6 +103,28 @@ final class SalvageShardTest extends SalvageFixture {
     disaster.restoreCluster(result);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replaysTargetOfAmendmentThatAnotherShardHasStored(boolean isTargetStored) throws Exception {
+    startCluster(3, 2);
+    DiskImage empty = captureDisk(1, 0);
+    Acknowledgement first = admitPlan(createFullFlight(0, 1));
+    script.loop.runFor(CHECKPOINT_MICROS);
+    DiskImage checkpoint = isTargetStored ? captureDisk(1, 0) : empty;
+    Acknowledgement moved = admitPlan(addTarget(createFullFlight(1, 0), first));
+    Acknowledgement successor = admitPlan(createFullFlight(0, 1));
+    Acknowledgement late = submitPlan(script.createCancellation(first.id()), Status.EXCLUDED);
+    DiskImage logOnly = stopNode(1, 0).withStoresOf(checkpoint);
+    script.loop.runFor(CHECKPOINT_MICROS);
+
+    SalvageResult result = loseShardOne(logOnly).salvageCluster();
+
+    assertThat(List.of(first, moved, successor, late)).allMatch(result::isKept);
+    assertThat(List.of(first, moved, successor))
+        .filteredOn(result::isActive)
+        .containsExactly(moved, successor);
+  }
+
   @Test
   void keepsCrossingPlansAndChangesThatOneShardMissed() throws Exception {
     startCluster(3, 2);

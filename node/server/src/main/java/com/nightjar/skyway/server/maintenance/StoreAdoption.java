@@ -13,6 +13,7 @@ import com.nightjar.skyway.model.Zones;
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
 import com.nightjar.skyway.server.cluster.ClusterOrigin;
 import com.nightjar.skyway.server.cluster.NodeDirectory;
+import com.nightjar.skyway.storage.CorruptDataException;
 import com.nightjar.skyway.storage.DataDirectory;
 import com.nightjar.skyway.storage.DeferredAttempt;
 import com.nightjar.skyway.storage.DiskPlanStore;
@@ -84,7 +85,13 @@ final class StoreAdoption implements Closeable {
                 .toList();
         if (areUsable(transfers)) {
           resources.addResource(new StoppedDirectory(source));
-          openStores(node, transfers, targetRoot.resolve(node.name()));
+          try {
+            openStores(node, transfers, targetRoot.resolve(node.name()));
+          } catch (CorruptDataException damage) {
+            throw RequestException.createInvalid(
+                "a store in %s is damaged; leave its node out, or restore without --adopt (%s)",
+                source, String.valueOf(damage.getMessage()));
+          }
         }
       }
     }

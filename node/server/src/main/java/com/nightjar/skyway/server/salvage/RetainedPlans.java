@@ -40,6 +40,8 @@ final class RetainedPlans {
   /** The plans and the targets of the open attempts. */
   private final Set<PlanId> namedIds = new HashSet<>();
 
+  private final Map<PlanId, EncodedPlan> openPlansById = new HashMap<>();
+
   private final long maxAgeSeconds;
 
   RetainedPlans(List<OpenAttempt> attempts, long lastPosition, Airspace airspace) {
@@ -47,6 +49,7 @@ final class RetainedPlans {
     evaluatedPositions.add(lastPosition);
     for (OpenAttempt attempt : attempts) {
       evaluatedPositions.add(attempt.position);
+      openPlansById.put(attempt.getId(), attempt.payload.plan());
       namedIds.add(attempt.getId());
       namedIds.addAll(listTargetIds(attempt.payload.plan()));
     }
@@ -105,13 +108,18 @@ final class RetainedPlans {
         : replacement;
   }
 
-  /** Returns {@link Zones#listPlanZones} with the targets that are in memory. */
+  /**
+   * Returns {@link Zones#listPlanZones} with the targets that are in memory. One partition may have
+   * stored a plan whose target, in another partition, is still an open attempt.
+   */
   int[] listZones(EncodedPlan plan, Airspace airspace) {
     List<EncodedPlan> targets =
         listTargetIds(plan).stream()
-            .map(plansById::get)
+            .map(id ->
+                plansById.get(id) instanceof DecidedPlan target
+                    ? target.plan()
+                    : openPlansById.get(id))
             .filter(Objects::nonNull)
-            .map(DecidedPlan::plan)
             .toList();
     return Zones.listPlanZones(plan.id(), plan.decodePlan(), targets, airspace);
   }

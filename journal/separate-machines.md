@@ -111,6 +111,11 @@ One run is exported twice: at once, and from other nodes after its state is fina
 
 **Question.** Are all answers right in ten minutes of the rush, and under faults? What do machines of 8 cores carry? One machine cannot hold those plans in twelve replicas, nor give twelve nodes 8 cores each.
 
+## The large run
+
+**Questions.** Do many shards keep the promises and the latency when three plans in ten cross, with a node killed every 5 s? Does the national network's shard now refuse its excess instead of collapsing?
+The run was meant for 960 machines, and would take about 900 core-hours. Only 240 were available, which pays for one run on 384.
+
 ## Next bottlenecks
 
 1. A shard that falls behind takes the others with it, and the national network's shard is the first. It would get 40,000 entries/s at 500,000 operations/s, and fell behind at 12,000.

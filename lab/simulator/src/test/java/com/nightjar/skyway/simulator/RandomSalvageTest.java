@@ -87,6 +87,36 @@ final class RandomSalvageTest {
     var _ = disaster.salvageCluster();
   }
 
+  /** One node of each shard survives. Some have an old checkpoint, so the replay decides much. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void replaysLogsBesideLaterStoresOfOtherShards(long seed) throws Exception {
+    int shardCount = 2 + (int) (seed % 2);
+    Simulator simulator =
+        Simulator.startRandomCluster(
+            new SimulationConfig(seed, 3, shardCount, 1, 2000, 0, PlantedBug.NONE));
+    SimulatedCluster cluster = simulator.getCluster();
+    RandomClients clients = new RandomClients(cluster, simulator.getHistory());
+    clients.sendOperations();
+    cluster.getLoop().runFor(3_000_000);
+    List<SimulatedMachine> survivors = new ArrayList<>();
+    for (int shard = 0; shard < shardCount; shard++) {
+      survivors.add(cluster.getGeneration().listGroup(shard).getFirst().getMachine());
+    }
+    DiskImage checkpoint = DiskImage.capture(cluster, survivors.getFirst());
+    cluster.getLoop().runFor(3_000_000);
+    Disaster disaster = new Disaster(simulator, directory);
+    disaster.addSurvivor(DiskImage.capture(cluster, survivors.getFirst()).withStoresOf(checkpoint));
+    cluster.getLoop().runFor(SalvageFixture.CHECKPOINT_MICROS);
+    for (SimulatedMachine machine : survivors.subList(1, shardCount)) {
+      disaster.addSurvivor(DiskImage.capture(cluster, machine));
+    }
+    clients.stopClients();
+    cluster.getLoop().runFor(1_000_000);
+
+    assertThat(disaster.salvageCluster().report.replayedCount()).isPositive();
+  }
+
   /** Each plan was admitted into the room of cancellations that are all lost. */
   @ParameterizedTest
   @MethodSource("listSeeds")

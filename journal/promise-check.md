@@ -21,6 +21,55 @@ operators send 250 operations/s, open loop, to random nodes, dead ones included.
 
 `check.py` replays the final listing through its own brute-force serial rule, and compares every observation with that replay.
 
+## Release 0.4.0
+
+A tester (a model) who wrote none of the product worked from the brief and the manual, and read product code only after a failure. It then wrote the fixes below.
+
+### Promises
+
+| Promise | Check |
+|---|---|
+| An acknowledged plan survives any minority. A refused attempt is never saved, and a repeat is the same plan | `check.py` |
+| Verdicts follow the serial rule, with permits and emergencies, and never change. Cores are minimal, and positions follow real time | `check.py`, `serial_rule.py` |
+| Equal sets have equal states. A read reflects exactly its applied set, its session, and with `latest` every acknowledged plan | `check.py` |
+| A majority side acknowledges, also with 5% loss and a dead minority. A minority refuses. SIGTERM leaves no outcome unknown | `check.py` |
+| An amendment applies once, to exactly its version, and keeps `original_id`, aircraft and contact. A diversion in the air has no gap | `check_flights.py` |
+| A clearance matches its applied set, and no `unless_started` withdrawal follows it | `check.py` |
+| An order books once, however it is resent or regrouped. A batch answers each flight in order, with its delay, and saves no invalid one | `check_derived.py` |
+| A sync makes the closures equal to the file, saves nothing for an unchanged or truncated one, and never opens what all concurrent files close | `check_zones.py` |
+| No answer or event has another operator's aircraft, contact, flight id or reference | `check_privacy.py` searches every recorded answer |
+| The feed has no gap or repetition, and reports withdrawals, closures and `reopened` | `check_feeds.py` |
+| Changes have one version everywhere. Suspensions, revocations and quotas hold. A backup chain restores the digest | `check_changes.py` |
+| No other node refuses a plan during an upgrade, a rollback, a finalization or a new CA. A moved node's earlier process exits. No node exits on a damaged block | `maintenance_faults.py` |
+| A salvage keeps or reports every verdict, also with `restore --adopt` | `salvage.py` |
+
+**The proxies passed only TCP,** so every earlier recorded run with partitions had used the links' fallback. They now relay UDP, and can drop, duplicate and reorder it; `--tcp` keeps the fallback.
+`slow_down_node` pauses a node for three quarters of the time, so that its region steers and forwards its requests. The recorder's clients do not follow `Skyway-Steer`.
+
+### Findings
+
+| Finding | Outcome |
+|---|---|
+| **A salvage changed verdicts,** if one shard had stored an amendment whose target was only in another's log | [Fixed](bug-salvage-replay-misses-amendment.md) |
+| Beside slow disks, nodes admitted an operator's plans over 2 s after its suspension | [Fixed](bug-suspension-not-checked-at-stamp.md#slow-disks) |
+| Each rotation of the token keys gave a few plans of any operator 503, if their home node applied it before the receiving node. That failed 16 checks in two runs | The receiving node waits for the change, and authorizes the plan again. `FinalRefusalTest` |
+| `skyway flights --under` failed for a closure without an end, as most zones are | The window ends with the booking horizon. `PermitClusterTest` |
+| On a busy machine `skyway token` took the nodes for absent after 4 s, and printed a token that an earlier revocation covered | It tries for up to 24 s while a node accepts connections. A longer client timeout did not help, because the client gives up on a connection after 3 s. `test_tokens.py` |
+| Python: a token with its file's newline, or a malformed URL, gave `OutcomeUnknownError`, whose message had the token. A batch from an iterator was saved, and then raised `ValueError` | `test_python_client.py` |
+| `restore --adopt` reported a damaged index by its staging path, without a remedy. A truncated gzip file was refused with the reason `null` | Both messages are corrected |
+| One of 2,714 refused amendments had no documented reason: a diversion that was decided before the take-off, and arrived after it | The refusal is right. The OpenAPI file and the check now have it |
+| A grounded flight is believed when its diversion starts in the air | [No wrong answer](bug-amendment-trusts-stated-progress.md#delays) |
+
+Three expectations of the check were wrong or outdated:
+
+- It did not know provisional suspensions. A 403 is now permitted from such a command until 12 s after the next `resume`, and neither command must create a version.
+- It issued tokens during outages without `--generation`.
+- The first `move_nodes` required availability while the earlier process was being fenced. One plan that had been forwarded to it got 504, as in a crash. The interval now starts once the new process serves, and covers all nodes.
+
+By hand, about 100 valid and invalid requests to batches, zone syncs, permits, `flights --under` and the Python package found only the rows above. No refused request saved anything.
+A provisional suspension held on an isolated node within 3 s of the heal, and on an empty disk from its first answer. A node that had missed `resume` did not revive it. A started flight could still be shortened.
+During a shard's outage, `operator plans --withdraw` fails, because it reads all shards.
+
 ## Salvage
 
 `salvage.py SEED...` records a contended load, stops and isolates nodes, and loses, ages or damages random disks. It then follows the manual, kills and repeats `salvage` and `restore`,

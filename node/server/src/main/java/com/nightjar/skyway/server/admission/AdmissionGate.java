@@ -66,10 +66,16 @@ public final class AdmissionGate implements AutoCloseable {
         .register(registry);
   }
 
+  /** Measures the node's load for the control thread. */
+  public interface LoadSource {
+    /** While {@code isShedding} holds, the time that requests wait in the sockets is delay. */
+    NodeLoad measureLoad(boolean isShedding);
+  }
+
   /** Starts the thread that measures the load and starts the queued requests. */
-  public synchronized void startControl(Supplier<NodeLoad> loadProbe) {
+  public synchronized void startControl(LoadSource loadSource) {
     controlThread =
-        Thread.ofPlatform().name("admission").daemon().start(() -> runControl(loadProbe));
+        Thread.ofPlatform().name("admission").daemon().start(() -> runControl(loadSource));
   }
 
   /** Adopts the operators' request rates, if {@code configuration} is new. */
@@ -165,11 +171,12 @@ public final class AdmissionGate implements AutoCloseable {
     policy.refuseAllRequests();
   }
 
-  private void runControl(Supplier<NodeLoad> loadProbe) {
+  private void runControl(LoadSource loadSource) {
     long measurementMicros = getNowMicros() + Usage.INTERVAL_MICROS;
+    boolean isShedding = false;
     while (true) {
-
-      NodeLoad load = getNowMicros() >= measurementMicros ? loadProbe.get() : null;
+      NodeLoad load =
+          getNowMicros() >= measurementMicros ? loadSource.measureLoad(isShedding) : null;
       long sleepMicros;
       synchronized (this) {
         if (isClosed) {
@@ -179,6 +186,7 @@ public final class AdmissionGate implements AutoCloseable {
         if (load != null) {
           linkBacklogMicros = load.linkBacklogMicros();
           policy.recordLoad(load, nowMicros);
+          isShedding = policy.isShedding(nowMicros);
           measurementMicros = nowMicros + Usage.INTERVAL_MICROS;
         }
         isPolling = policy.pollRequests(nowMicros);

@@ -34,6 +34,9 @@ final class AdmissionPolicy {
   /** The retries of an overload are expected for this long after it. */
   private static final long RETRY_PERIOD_MICROS = 5_000_000;
 
+  /** A refusal takes half of the API's time for a plan, so this keeps 40% of its throughput. */
+  private static final double MIN_STARTED_SHARE = 0.25;
+
   private final NodeRateController nodeController = new NodeRateController();
   private final OperatorRateController operatorController = new OperatorRateController();
   private final LinkRateController linkController = new LinkRateController();
@@ -125,6 +128,17 @@ final class AdmissionPolicy {
     intervalStartRefusalCount = refusalCount;
   }
 
+  /**
+   * Returns whether refusals should keep up with the arrivals, even at the expense of deciding.
+   * That keeps every answer prompt in a surge, but only multiplies the attempts of requests that
+   * return.
+   */
+  boolean isShedding(long nowMicros) {
+    return isSurge(nowMicros)
+        && !retryDetector.hasFrequentRetries(nowMicros)
+        && nodeController.getRate() > MIN_STARTED_SHARE * surgeDetector.getRecentRate();
+  }
+
   /** Answers every request that waits. */
   void refuseAllRequests() {
     queue.expireRequests(
@@ -161,7 +175,7 @@ final class AdmissionPolicy {
     // The operator rate contains the burst of a single operator.
     surgeDetector.recordArrivals(
         usage.arrivalCount - usage.maxOperatorArrivalCount, usage.elapsedSeconds);
-    boolean isSurge = surgeDetector.isSurge() || nowMicros < retryPeriodEndMicros;
+    boolean isSurge = isSurge(nowMicros);
     long allowanceMicros = isSurge ? 0 : OWN_DELAY_ALLOWANCE_MICROS;
     nodeController.updateRate(
         usage,
@@ -179,6 +193,10 @@ final class AdmissionPolicy {
     if (nodeController.isOverloaded()) {
       retryPeriodEndMicros = nowMicros + RETRY_PERIOD_MICROS;
     }
+  }
+
+  private boolean isSurge(long nowMicros) {
+    return surgeDetector.isSurge() || nowMicros < retryPeriodEndMicros;
   }
 
   /** Returns whether more retries would be accepted, at this node or at the others. */

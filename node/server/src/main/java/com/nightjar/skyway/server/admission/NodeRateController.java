@@ -70,7 +70,7 @@ final class NodeRateController {
       steerRate(delaySeconds, utilization);
       detectOverload(usage, delaySeconds, isSurge);
     } else if (isSurge && delaySeconds > getTargetSeconds(meanRate)) {
-      rate = Math.max(MIN_RATE, slowMeanRate);
+      rate = Math.max(MIN_RATE, Math.max(slowMeanRate, meanRate / 2));
     } else {
       detectCongestion(delaySeconds);
     }

@@ -47,6 +47,10 @@ final class SurgeDetector {
     }
   }
 
+  double getRecentRate() {
+    return recentRate;
+  }
+
   boolean isSurge() {
     return catchUpSeconds == 0 && recentRate > SURGE_FACTOR * usualRate + MIN_RATE;
   }

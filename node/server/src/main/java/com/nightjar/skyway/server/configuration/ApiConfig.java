@@ -51,7 +51,7 @@ public record ApiConfig(
         security,
         sampleFile,
         Integer.getInteger(
-            "skyway.api.threads", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4)),
+            "skyway.api.threads", Math.clamp(Runtime.getRuntime().availableProcessors(), 1, 4)),
         Duration.ofMinutes(2));
   }
 

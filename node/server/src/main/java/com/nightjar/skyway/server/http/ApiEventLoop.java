@@ -48,6 +48,9 @@ final class ApiEventLoop extends SingleThreadIoEventLoop {
   private volatile long lastInputNanos;
   private volatile long blockStartNanos;
 
+  /** Whether the last poll may have left input in a socket. It belongs to the driver's thread. */
+  private boolean hasUnreadInput;
+
   // These belong to the own thread.
   private long lastPollNanos;
   private int busyPollCount;
@@ -72,6 +75,11 @@ final class ApiEventLoop extends SingleThreadIoEventLoop {
   boolean isIdle() {
     long waitNanos = System.nanoTime() - blockStartNanos;
     return selector.mayBlock && waitNanos > IDLE_TIMEOUT_NANOS && waitNanos < MAX_IDLE_NANOS;
+  }
+
+  /** Makes the next poll follow the current one without a sleep. */
+  void reportUnreadInput() {
+    hasUnreadInput = true;
   }
 
   /** Ends the sleep between two polls if tasks wait. Any thread may call it. */
@@ -112,6 +120,8 @@ final class ApiEventLoop extends SingleThreadIoEventLoop {
     }
     waitForPoll();
     int readyCount = pollLoops();
+    // The polls of a saturated loop can be further apart than the idle timeout.
+    boolean wasInputWaiting = readyCount > 0;
     boolean isIdle = lastPollNanos - lastInputNanos > IDLE_TIMEOUT_NANOS;
     if (!releaseLoops(isIdle) && readyCount == 0) {
       group.finishPoll();
@@ -123,7 +133,7 @@ final class ApiEventLoop extends SingleThreadIoEventLoop {
     if (readyCount > 0) {
       long nowNanos = System.nanoTime();
       busyPollCount =
-          nowNanos - lastInputNanos > IDLE_TIMEOUT_NANOS
+          !wasInputWaiting && nowNanos - lastInputNanos > IDLE_TIMEOUT_NANOS
               ? 0
               : Math.min(busyPollCount + 1, MIN_BUSY_POLL_COUNT);
       lastInputNanos = nowNanos;
@@ -133,11 +143,11 @@ final class ApiEventLoop extends SingleThreadIoEventLoop {
 
   private void waitForPoll() {
     parkedThread = Thread.currentThread();
-    boolean hasTasks = false;
+    boolean hasWork = false;
     for (ApiEventLoop loop : group.getLoops()) {
-      hasTasks |= loop.driver == this && loop.hasTasks();
+      hasWork |= loop.driver == this && (loop.hasUnreadInput || loop.hasTasks());
     }
-    if (!hasTasks) {
+    if (!hasWork) {
       LockSupport.parkNanos(lastPollNanos + group.getPollIntervalNanos() - System.nanoTime());
     }
     parkedThread = null;
@@ -159,6 +169,7 @@ final class ApiEventLoop extends SingleThreadIoEventLoop {
   }
 
   private int pollSockets() {
+    hasUnreadInput = false;
     return super.runIo();
   }
 

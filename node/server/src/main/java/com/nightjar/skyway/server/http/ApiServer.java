@@ -46,6 +46,7 @@ public final class ApiServer implements AutoCloseable {
 
   private final ApiServices services;
   private final ApiEventLoops eventLoops;
+  private final InputBacklogMeter inputBacklog = new InputBacklogMeter();
 
   /**
    * A busy event loop accepts too slowly: the kernel's queue overflows, and clients back off for
@@ -149,20 +150,24 @@ public final class ApiServer implements AutoCloseable {
 
   private void startAdmissionControl() {
     LoadProbe probe = new LoadProbe(List.of(eventLoops.getLoops()), ApiEventLoop::isIdle);
-    ThreadCountController threads = new ThreadCountController(eventLoops.executorCount());
+    ThreadCountController threads =
+        new ThreadCountController(
+            eventLoops.executorCount(), Runtime.getRuntime().availableProcessors());
     services
         .admission()
-        .startControl(() -> {
+        .startControl(isShedding -> {
           NodeLoad load = probe.measureLoad();
+          long inputDelayMicros = inputBacklog.takeDelayMicros();
+          long delayMicros = Math.max(load.delayMicros(), isShedding ? inputDelayMicros : 0);
           // A batch of verdicts ends the interval early, which aligns the polls with the
           // protocol's.
           eventLoops.setSchedule(
-              threads.updateThreadCount(load.utilization(), load.delayMicros()),
+              threads.updateThreadCount(load.utilization(), delayMicros, isShedding),
               TimeUnit.MICROSECONDS.toNanos(
                       services.replica().getStatus().replication().pollIntervals().commitMicros())
                   * 5
                   / 4);
-          return services.replica().measureLoad(load);
+          return services.replica().measureLoad(new NodeLoad(delayMicros, 0, load.utilization()));
         });
   }
 
@@ -182,7 +187,8 @@ public final class ApiServer implements AutoCloseable {
                     services,
                     new Router(
                         services, registry, eventLoops.getHttpLimit(), new RequestLog(logger)),
-                    openChannels))
+                    openChannels,
+                    inputBacklog))
             .bind(services.config().listenHost(), node.apiPort())
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {

@@ -43,12 +43,18 @@ final class ConnectionInitializer extends ChannelInitializer<Channel> {
   private final Router router;
   private final @Nullable SslContext sslContext;
   private final ChannelGroup openChannels;
+  private final InputBacklogMeter inputBacklog;
 
-  ConnectionInitializer(ApiServices services, Router router, ChannelGroup openChannels)
+  ConnectionInitializer(
+      ApiServices services,
+      Router router,
+      ChannelGroup openChannels,
+      InputBacklogMeter inputBacklog)
       throws SSLException {
     this.openChannels = openChannels;
     this.services = services;
     this.router = router;
+    this.inputBacklog = inputBacklog;
     ApiSecurity security = services.config().security();
     sslContext =
         security == null
@@ -60,6 +66,10 @@ final class ConnectionInitializer extends ChannelInitializer<Channel> {
   @Override
   protected void initChannel(Channel channel) {
     openChannels.add(channel);
+    channel
+        .pipeline()
+        .addLast(
+            inputBacklog.createHandler(((ApiEventLoop) channel.eventLoop())::reportUnreadInput));
     if (sslContext != null) {
       channel
           .pipeline()

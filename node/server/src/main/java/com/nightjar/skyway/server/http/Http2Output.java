@@ -32,10 +32,11 @@ final class Http2Output {
 
   private final ChannelHandlerContext context;
 
-  /** Lengths rarely repeat, and would evict the other entries of the table. */
+  /** Lengths and request ids rarely repeat, and would evict the other entries of the table. */
   private final DefaultHttp2HeadersEncoder encoder =
-      new DefaultHttp2HeadersEncoder(
-          (name, _) -> HttpHeaderNames.CONTENT_LENGTH.contentEquals(name));
+      new DefaultHttp2HeadersEncoder((name, _) ->
+          HttpHeaderNames.CONTENT_LENGTH.contentEquals(name)
+              || RequestLog.REQUEST_ID_HEADER.contentEquals(name));
 
   private @Nullable ByteBuf batch;
   private @Nullable ChannelPromise batchPromise;

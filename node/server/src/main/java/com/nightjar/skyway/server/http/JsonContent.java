@@ -62,10 +62,23 @@ record JsonContent(Request request) implements RequestContent {
   private boolean mayBeUrgent() {
     String text =
         new String(request.body().array(), 0, getByteCount(), StandardCharsets.ISO_8859_1);
-    return text.contains("replaces")
-        || text.contains("constraints")
-        || text.contains("emergency")
-        || text.contains("\"change\"");
+    return containsWord(text, "replaces", 'p')
+        || containsWord(text, "constraints", 'i')
+        || containsWord(text, "emergency", 'g')
+        || containsWord(text, "\"change\"", 'g');
+  }
+
+  /** Searches for {@code rareLetter} of {@code word}, which is faster than a substring search. */
+  private static boolean containsWord(String text, String word, char rareLetter) {
+    int offset = word.indexOf(rareLetter);
+    for (int index = text.indexOf(rareLetter);
+        index >= 0;
+        index = text.indexOf(rareLetter, index + 1)) {
+      if (text.startsWith(word, index - offset)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean isUrgentWrite(boolean isAmendment) {

@@ -12,18 +12,25 @@ final class ThreadCountController {
   private static final double SMOOTHING_FACTOR = 0.25;
   static final int DECREASE_SAMPLE_COUNT = 16;
 
-  private final int maxThreadCount;
+  private final int loopCount;
+
+  /** It leaves half of the processors to deciding. */
+  private final int usualMaxThreadCount;
+
   private int threadCount;
   private double meanUtilization;
   private int lowSampleCount;
 
-  ThreadCountController(int maxThreadCount) {
-    this.maxThreadCount = maxThreadCount;
-    threadCount = maxThreadCount;
+  ThreadCountController(int loopCount, int processorCount) {
+    this.loopCount = loopCount;
+    usualMaxThreadCount = Math.clamp(processorCount / 2, 1, loopCount);
+    threadCount = usualMaxThreadCount;
   }
 
   /** Returns the count after a sample of the busiest thread's utilization and queueing delay. */
-  int updateThreadCount(double utilization, long delayMicros) {
+  int updateThreadCount(double utilization, long delayMicros, boolean isShedding) {
+    int maxThreadCount = isShedding ? loopCount : usualMaxThreadCount;
+    threadCount = Math.min(threadCount, maxThreadCount);
     meanUtilization += SMOOTHING_FACTOR * (utilization - meanUtilization);
     int previousCount = threadCount;
     lowSampleCount = meanUtilization < LOW_UTILIZATION ? lowSampleCount + 1 : 0;

@@ -5,10 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.nightjar.skyway.server.grpc.GrpcServer;
 import com.nightjar.skyway.server.service.ApiServices;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.FixedRecvByteBufAllocator;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -19,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
@@ -126,13 +134,78 @@ final class ApiEventLoopsTest {
 
   @Test
   void threadCountRisesAtOnceAndFallsSlowly() {
-    ThreadCountController controller = new ThreadCountController(LOOP_COUNT);
+    ThreadCountController controller = new ThreadCountController(LOOP_COUNT, 2 * LOOP_COUNT);
     List<Integer> counts = new ArrayList<>();
     for (int index = 0; index < 2 * ThreadCountController.DECREASE_SAMPLE_COUNT; index++) {
-      counts.add(controller.updateThreadCount(0.1, 0));
+      counts.add(controller.updateThreadCount(0.1, 0, false));
     }
     assertThat(counts).startsWith(4, 4).contains(2).endsWith(2, 1);
-    assertThat(controller.updateThreadCount(1, 0)).isEqualTo(LOOP_COUNT);
+    assertThat(controller.updateThreadCount(1, 0, false)).isEqualTo(LOOP_COUNT);
+  }
+
+  @Test
+  void usesOverHalfOfTheProcessorsOnlyWhileShedding() {
+    ThreadCountController controller = new ThreadCountController(LOOP_COUNT, LOOP_COUNT);
+    assertThat(controller.updateThreadCount(1, 0, false)).isEqualTo(LOOP_COUNT / 2);
+    assertThat(controller.updateThreadCount(1, 0, true)).isEqualTo(LOOP_COUNT);
+    assertThat(controller.updateThreadCount(0.5, 0, false)).isEqualTo(LOOP_COUNT / 2);
+  }
+
+  /** With a sleep after each read, the input would take 256 s. */
+  @Test
+  void readsUnreadInputWithoutWaitingForThePollInterval() throws Exception {
+    int bufferBytes = 64;
+    int readCount = 256;
+    CountDownLatch remainingReads = new CountDownLatch(readCount);
+    InputBacklogMeter meter = new InputBacklogMeter();
+    ApiEventLoops loops = new ApiEventLoops(1, 0, () -> {});
+    loops.setSchedule(1, TimeUnit.SECONDS.toNanos(1));
+    Channel server =
+        new ServerBootstrap()
+            .group(loops)
+            .channel(EpollServerSocketChannel.class)
+            .childOption(
+                ChannelOption.RECVBUF_ALLOCATOR, new FixedRecvByteBufAllocator(bufferBytes))
+            .childHandler(
+                new ChannelInitializer<Channel>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    channel
+                        .pipeline()
+                        .addLast(meter.createHandler(loops.getLoops()[0]::reportUnreadInput))
+                        .addLast(
+                            new SimpleChannelInboundHandler<ByteBuf>() {
+                              @Override
+                              protected void channelRead0(
+                                  ChannelHandlerContext context, ByteBuf input) {
+                                remainingReads.countDown();
+                              }
+                            });
+                  }
+                })
+            .bind(InetAddress.getLoopbackAddress(), 0)
+            .sync()
+            .channel();
+    try (Socket socket = new Socket()) {
+      socket.connect(server.localAddress());
+      socket.getOutputStream().write(new byte[bufferBytes * readCount]);
+      assertThat(remainingReads.await(30, TimeUnit.SECONDS)).isTrue();
+    } finally {
+      loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
+    }
+  }
+
+  @Test
+  void measuresDelayOnlyWhileReadsFillTheirBuffers() throws Exception {
+    InputBacklogMeter meter = new InputBacklogMeter();
+    EmbeddedChannel channel = new EmbeddedChannel(meter.createHandler(() -> {}));
+    channel.writeInbound(Unpooled.buffer(8).writeLong(0));
+    Thread.sleep(40);
+    channel.writeInbound(Unpooled.buffer(8).writeInt(0));
+    assertThat(meter.takeDelayMicros()).isBetween(10_000L, 50_000L);
+    channel.writeInbound(Unpooled.buffer(8).writeInt(0));
+    assertThat(meter.takeDelayMicros()).isZero();
+    channel.finishAndReleaseAll();
   }
 
   /** An accepted connection gets the server's SETTINGS frame. */

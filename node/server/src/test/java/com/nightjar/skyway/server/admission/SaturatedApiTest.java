@@ -1,0 +1,154 @@
+package com.nightjar.skyway.server.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.nightjar.skyway.replica.NodeLoad;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A surge at one node whose API thread is the bottleneck, in steps of 1 ms of simulated time. */
+final class SaturatedApiTest {
+  private static final int START_MILLIS = 6_000;
+  private static final int END_MILLIS = 16_000;
+  private static final int NO_RETRY = -1;
+
+  // The API thread's time for each request, and further for an accepted one.
+  private static final int READ_MICROS = 15;
+  private static final int START_MICROS = 20;
+  private static final double CAPACITY_PER_MILLI = 1_000.0 / (READ_MICROS + START_MICROS);
+
+  private static final int USUAL_PER_MILLI = 6;
+  private static final int SURGE_PER_MILLI = 45;
+
+  private final AdmissionPolicy policy = new AdmissionPolicy(512 << 20);
+  private final Random random = new Random(1);
+  private final Queue<Attempt> socket = new ArrayDeque<>();
+  private final Queue<Attempt> retries = new ArrayDeque<>();
+  private final List<Integer> firstResponseDelaysMillis = new ArrayList<>();
+  private int retryDelayMillis;
+  private int nowMillis;
+  private int availableMicros;
+  private int requestCount;
+  private int startedCount;
+
+  @Test
+  void respondsPromptlyIfRefusedRequestsDoNotReturn() {
+    runSurge(NO_RETRY, SURGE_PER_MILLI);
+    assertThat(computeP99Millis()).isLessThan(400);
+    assertThat(computeStartedShare()).isGreaterThan(0.5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 1_000})
+  void keepsThroughputIfRefusedRequestsReturn(int delayMillis) {
+    runSurge(delayMillis, SURGE_PER_MILLI);
+    assertThat(computeStartedShare()).isGreaterThan(0.8);
+  }
+
+  /**
+   * Reproduces the known bug retries-keep-requests-in-sockets. The delay should be under 400 ms.
+   */
+  @Test
+  void leavesRequestsInSocketsIfRefusedRequestsReturn() {
+    runSurge(1, SURGE_PER_MILLI);
+    assertThat(computeP99Millis()).isGreaterThan(2_000);
+  }
+
+  @Test
+  void keepsPartOfThroughputIfRefusalsAloneWouldSaturate() {
+    runSurge(NO_RETRY, 200);
+    assertThat(computeStartedShare()).isGreaterThan(0.35);
+  }
+
+  private void runSurge(int delayMillis, int surgePerMilli) {
+    retryDelayMillis = delayMillis;
+    for (nowMillis = 1; nowMillis < END_MILLIS; nowMillis++) {
+      long nowMicros = 1_000L * nowMillis;
+      for (int count = nowMillis < START_MILLIS ? USUAL_PER_MILLI : surgePerMilli;
+          count > 0;
+          count--) {
+        socket.add(
+            new Attempt(
+                Integer.toString(random.nextInt(100)),
+                TestContent.createFlight(2_000, requestCount++),
+                nowMillis,
+                /* isFirst= */ true));
+      }
+      while (!retries.isEmpty() && retries.element().sendMillis <= nowMillis) {
+        socket.add(retries.remove());
+      }
+      availableMicros = Math.min(availableMicros, 0) + 1_000;
+      policy.pollRequests(nowMicros);
+      readSocket(nowMicros);
+      if (nowMicros % Usage.INTERVAL_MICROS == 0) {
+        int delayedMillis = socket.isEmpty() ? 0 : nowMillis - socket.element().sendMillis;
+        long delayMicros = policy.isShedding(nowMicros) ? 1_000L * Math.min(100, delayedMillis) : 0;
+        policy.recordLoad(new NodeLoad(delayMicros, delayMicros, 0.5), nowMicros);
+      }
+    }
+  }
+
+  private void readSocket(long nowMicros) {
+    while (availableMicros > 0 && socket.poll() instanceof Attempt attempt) {
+      availableMicros -= READ_MICROS;
+      if (policy.tryStartRequest(attempt.operator, attempt.content, nowMicros)) {
+        attempt.startRequest();
+      } else if (policy.queueRequest(attempt, nowMicros) != null) {
+        attempt.sendRefusal();
+      }
+    }
+  }
+
+  private int computeP99Millis() {
+    firstResponseDelaysMillis.sort(null);
+    return firstResponseDelaysMillis.get(firstResponseDelaysMillis.size() * 99 / 100);
+  }
+
+  private double computeStartedShare() {
+    return startedCount / (CAPACITY_PER_MILLI * (END_MILLIS - START_MILLIS));
+  }
+
+  private final class Attempt extends QueuedRequest {
+    final RequestContent content;
+    final int sendMillis;
+    final boolean isFirst;
+
+    Attempt(String operator, RequestContent content, int sendMillis, boolean isFirst) {
+      super(operator, content);
+      this.content = content;
+      this.sendMillis = sendMillis;
+      this.isFirst = isFirst;
+    }
+
+    @Override
+    void startRequest() {
+      availableMicros -= START_MICROS;
+      startedCount += nowMillis >= START_MILLIS ? 1 : 0;
+      recordResponse();
+    }
+
+    @Override
+    void rejectRequest(Refusal refusal) {}
+
+    @Override
+    void sendRefusal() {
+      recordResponse();
+      if (retryDelayMillis != NO_RETRY) {
+        retries.add(
+            new Attempt(operator, content, nowMillis + retryDelayMillis, /* isFirst= */ false));
+      }
+    }
+
+    private void recordResponse() {
+      if (isFirst && sendMillis >= START_MILLIS) {
+        firstResponseDelaysMillis.add(nowMillis - sendMillis);
+      }
+    }
+  }
+}

@@ -128,4 +128,5 @@ The two `recovery-model-*.patch` files are separate changes to the C++ model of 
 | | [secure-cluster-checks](secure-cluster-checks.md) | What did long fuzzing and a first use of the commands find? |
 | | [checker-review](checker-review.md) | Are the changed checkers and fault tests as strict as before? |
 | | [promise-check](promise-check.md) | Does an independent black-box check find a broken promise? |
+| | [reproductions](reproductions.md) | Did a redesign bring a bug back, and does the data of every release still open? |
 | | [ci-time](ci-time.md) | Where does the CI spend its time, and what shortened it? |

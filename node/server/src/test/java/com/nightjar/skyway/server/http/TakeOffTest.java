@@ -66,6 +66,18 @@ class TakeOffTest {
     assertThat(answer.validFrom()).isEqualTo(Instant.ofEpochSecond(START_SECONDS - 30));
   }
 
+  @ParameterizedTest
+  @CsvSource({"5,", "6, ENDED"})
+  void clearanceEndsWithTheFlightAndNotWithItsSlot(
+      long offsetSeconds, @Nullable Denial expectedDenial) throws Exception {
+    Window window = Window.ofSeconds(START_SECONDS, START_SECONDS + 6);
+    Reservation leg = new Reservation(createLeg(0).cells(), 1, window);
+    PlanId id = client.submitPlan(FLIGHT.withEffects(List.of(leg), List.of(), List.of())).id();
+    server.getReplica().setServiceSeconds(START_SECONDS + offsetSeconds);
+
+    assertThat(readClearance(id).denial()).isEqualTo(expectedDenial);
+  }
+
   @Test
   void clearsNothingUntilPositionsCoverTheDeadline() throws Exception {
     PlanId id = client.submitPlan(FLIGHT).id();

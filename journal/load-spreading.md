@@ -71,6 +71,17 @@ Phases of 15 s alternated in one unverified run. Each figure is the p99 of all p
 The first 200 s went to the compilers, and the first phase is omitted. With random routing the same host collapsed, to a p50 of 5 to 12 s. The node with its own cores then had a delay of 2 ms, so
 I take the host's CPU time for the cause, but did not record the generator's lateness. The slow node's other threads took 0.09 core more, probably for the signals.
 
+**A second attempt** started 48 such processes on 28 cores, with a warm-up of 70 s, and sent the full rate after a ramp of 8 s from the other four. Both builds were saturated from the first second, so the p99 was infinite in every interval.
+It was one pair, with 0.1 to 1.0 cores stolen.
+
+| build | measured seconds, after 60 of load | answered | nodes' cores: all; deciding; protocol; compilers | p50 of the last 15 s |
+|---|---|---|---|---|
+| 603c0b44 | 90 | 61% | 27.5; 7.9; 6.9; 4.4 | 1.3 to 1.9 s |
+| with the limit on parts | 120, of which 15 with the slow node | 70% | 27.7; 7.4; 7.0; 0.5 | 0.3 to 0.4 s |
+
+The second build's 2.34 million plans passed `verify`. Its compilers had finished earlier, so the pair does not show the limit's gain. Confining groups of nodes to four cores made no clear difference.
+My mistake was to leave the compilers no reserve: the first attempt gave them 200 s. **The target remains missed.** The deciding and protocol threads alone take 0.3 core a node.
+
 A verified run on six nodes stopped one for 120 of every 160 ms, and killed the node to which it handed off, once with steering and once with random routing. All 53,900 acknowledged plans passed.
 
 ## Relays
@@ -114,7 +125,7 @@ Of 1,070 simulator seeds at four commits, one ended in a layout change's timeout
 
 ## What remains
 
-- [An overloaded shard](bug-overloaded-shard-collapses.md) takes the others with it.
+- [An overloaded shard](bug-overloaded-shard-collapses.md) now limits its parts, but not in time for a sudden large step.
 - No node can pass on its entries. A machine that is too slow for those alone only stops serving clients.
 - The national corridor network gives one shard 8% of all plans, and a link to every other shard. Unawaited votes and pings take about 30 packets a second on each used link, in each direction.
 - gRPC and the Python client do not follow the header. Their plans move only by the handoff.

@@ -88,6 +88,8 @@ With four generators the mean node has 0.87, 0.96 and 0.66 cores, against 0.87, 
 - Three times the work gained at most 7%, and once lost 8%. A fifth or four times the temperature gained nothing.
 - **The national corridor network is the bound at 80 shards.** 8% of the rush touches that one zone. At 500,000/s its shard decides 40,000 plans a second from 79 neighbours, which is 2.6 cores at its busiest node.
   Flights through it conflict with each other once a choice constraint links their corridors, so copies of the network would not be independent.
+  No map can spread it: `Zones` gives a network one zone, and any constraint may link any of its corridors. The search already leaves that shard almost no clients.
+  A zone for each corridor would spread the flights, but a linked component would then span partitions, which the votes cannot evaluate. Separate networks in the airspace do spread, if no constraint needs to link them.
 
 ## Without a sample
 

@@ -52,6 +52,22 @@ final class OverloadedShardTest {
     load.assertAllDecided(load.sendPlans(200));
   }
 
+  /** Expects the known issue overloaded-shard-collapses. Each error should be an early 429. */
+  @Test
+  void becomesUnavailableAfterSuddenEightfoldOverload() {
+    CrossingLoad load = new CrossingLoad(3);
+    setCostFactor(load.partNodes, 800);
+
+    var exchanges = load.sendPlans(3_000);
+
+    assertThat(exchanges)
+        .anyMatch(exchange ->
+            exchange.error != null && exchange.error.getCode() == ErrorCode.UNAVAILABLE);
+    setCostFactor(load.partNodes, 0);
+    load.script.loop.runFor(5 * SECOND_MICROS);
+    load.assertAllDecided(load.sendPlans(200));
+  }
+
   @Test
   void decidesOtherShardsPlansAndCancellationsDuringOverload() {
     CrossingLoad load = new CrossingLoad(3);

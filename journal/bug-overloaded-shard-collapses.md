@@ -90,3 +90,17 @@ Two earlier runs with a longer client timeout answered 67% each, at a p50 of 40 
 - In the simulator, a stall of 400 ms of the whole group at 41% or 71% load causes 150 or 715 refusals of 3,500. Before, the first had none but waits of 8.9 s, and the second 1,200 answers of 504.
 - The share is the same for all operators, so one operator's crossing plans can cause another's refusal.
 - While a shard is limiting, reads and dependent plans in other shards wait for its backlog, and the other shards still defer some attempts.
+
+## Independent test
+
+A tester (a model) ran `audit` with three secure regions of two shards, and 50 s of long routes at 2,000/s, on 11 cores of a busy machine. From second 10 to 30, the three nodes of shard 1 shared one core.
+Each case ran once, and passed every check. The last three were also overloaded in their first 8 s, after a warm-up of only 10 s.
+
+| competing for that core | plans with a verdict, of 100,000 | result |
+|---|---|---|
+| nothing | 100,000 | no refusal; the slowest plan took 1.3 s |
+| one busy loop | 99,555 | 450 verdicts a second, with 58,054 answers of 429 and 109,464 of 503 or 504; normal 9 s after the end |
+| five busy loops | 99,709 | 430 a second; normal 10 s after the end |
+| one busy loop, and then 2% loss, a killed region and a one-way partition | 95,291 | p99 71 ms in the last second |
+
+The limit refused only 3,476 to 9,345 attempts. So a sudden loss of CPU time still makes a shard unavailable, like the step above. No run hit a moderate overload, and none measured the nodes' share of the core.

@@ -11,3 +11,5 @@ but looked for targets only among the decided plans. The flight was still an ope
 
 **Test.** `SalvageShardTest.replaysTargetOfAmendmentThatAnotherShardHasStored` failed before if the target was not stored.
 The random test had missed it, because its survivors' checkpoints were seldom far apart. `RandomSalvageTest.replaysLogsBesideLaterStoresOfOtherShards` makes them so: 1 of 12 seeds failed before, and 200 pass.
+
+A second tester read the fix, and ran the seeds 30 and 701 to 703 once each, without a violation.

@@ -43,3 +43,6 @@ with log writes of 3 s in one shard, the suspension stayed undecided for longer 
 
 A change of keys or issuers concerns every operator, so it still holds plans for only 2 s, and under slow disks it takes effect with its verdict at each node.
 Test: `test_no_node_saves_a_plan_that_is_sent_2_s_after_a_suspension_that_slow_disks_delay` failed before for both shards.
+
+A second tester delayed one shard's log writes by 1.2 s and by 6 s. From 2.2 s on, all 52 plans of the suspended operator got 403 or 503, in both shards, and another operator's took at most 0.3 s in the fast shard.
+With one shard killed, the suspension got 504, and held back no plan.

@@ -1,7 +1,7 @@
 # Are the changed checkers and fault tests as strict as before?
 
 A reviewer (a model) who wrote none of them read these changes between fd3020e6 and e04400adf. For `lab/checker/pom.xml`, `ClusterRecord`, and `airspace.py`, `cluster.py`,
-`derived_load.py` and `edges.py`, the review starts at release 0.3.0. Two tests had become weaker, and were repaired. No change had hidden a fault.
+`derived_load.py` and `edges.py`, the review starts at release 0.3.0. Two tests had become weaker, and were repaired; neither had hidden a fault. The last rows are later changes.
 
 | checker or test | change | verdict |
 |---|---|---|
@@ -20,3 +20,6 @@ A reviewer (a model) who wrote none of them read these changes between fd3020e6 
 | `edges.py`, `archive_cases.py`, `faults.py` | new limits, the scope `recovery` | Equal. The limits are tested on both sides. |
 | `airspace.py`, `cluster.py`, `derived_load.py` | They use the harness's parts, and add withdrawals at the deadline. | Equal. |
 | `lab/promise-check`, until 09f3e4bee | batches, zone syncs, privacy, packet loss | Stricter: no check was removed, and 13 planted errors were added. Any sync counts as the sender of a zone's plan, so only `check_zones.py` ties its content to a file. |
+| `OverloadedShardTest`, at 7dd482b55 | The expected failure now requires a verdict within 1 s or a 429 within 10 ms. | Stricter. |
+| `maintenance_faults.py`, at fe9bcc785 | `move_nodes` no longer requires acknowledgements from the other nodes during a move, because the old process's exit gives 504s. | **Weaker**, and not repaired. Safety, and availability after the move, are still checked. |
+| `salvage.py`, at fe9bcc785 | `--adopt` may refuse a damaged store. | Equal: the run then restores without it. |

@@ -107,6 +107,11 @@ In the collapse each node refused 36,000 attempts a second with 1.2 cores, which
 Whether prompt first refusals make a real overload longer is **not established**. Twelve nodes on 11 cores at 11,000/s, with `slow-node`, were near normal 10 s after it in one run with delayed first refusals. In both runs with prompt ones, other processes took a part of those cores, and they were overloaded throughout.
 Three nodes and the generator on three cores, at 27,000/s for 6 s, were normal 13 and 7 s later with prompt refusals, and 5 and 7 s later without, but hardly refused anything: the queue stayed in the sockets.
 
+## Independent test of the second round
+
+A tester (a model) tried to provoke a false 429 from the sockets' backlog. One insecure node on two cores got the rush at 2,000/s, which rose to 3,600/s for 8 s. In two of four runs, four clients also sent 35 bodies of 1 MB a second.
+No run had a refusal or a retry. The tests of gRPC's flow control and of batches passed on three cores. A failover, a slow reader and a surge beyond the capacity were not tested.
+
 ## What remains
 
 - The targets of 300 ms for accepted plans, 150 ms for urgent ones and 100 ms for a first refusal are missed on real nodes whose API threads saturate: requests wait about 2 s in the sockets and the client, urgent ones too unless they have their own connection.

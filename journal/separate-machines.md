@@ -116,6 +116,10 @@ One run is exported twice: at once, and from other nodes after its state is fina
 **Questions.** Do many shards keep the promises and the latency when three plans in ten cross, with a node killed every 5 s? Does the national network's shard now refuse its excess instead of collapsing?
 The run was meant for 960 machines, and would take about 900 core-hours. Only 240 were available, which pays for one run on 384.
 
+## Kills before and after the limit on parts
+
+**Question.** The large run collapsed after a kill, and was the first on machines with the new rule for late votes. Does that rule make a kill worse? One machine cannot run 48 nodes without saturating.
+
 ## Next bottlenecks
 
 1. A shard that falls behind takes the others with it, and the national network's shard is the first. It would get 40,000 entries/s at 500,000 operations/s, and fell behind at 12,000.

@@ -16,7 +16,6 @@ final class Worker {
   private static final long EMPTY_TICK_MICROS = 1000;
   private static final int MAX_STARTS_PER_TICK = 256;
   private static final int QUEUE_CAPACITY = 8192;
-  private static final long SUSPICION_MICROS = 1_000_000;
 
   /** In a larger cluster, one part of a workload uses few of the nodes. */
   private static final int MAX_PRECONNECTED_NODE_COUNT = 128;
@@ -25,7 +24,7 @@ final class Worker {
   private final EventLoop eventLoop;
   private final BlockingQueue<ScheduledOperation> queue = new ArrayBlockingQueue<>(QUEUE_CAPACITY);
   private final List<NodeTransport> transports = new ArrayList<>();
-  private final long[] suspicionEndMicros;
+  private final NodeSelector nodeSelector;
   private final SteeringTable steering;
   private final AttemptTimeouts timeouts;
 
@@ -46,7 +45,7 @@ final class Worker {
               : new ConnectionPool(connector, budget));
     }
     timeouts = new AttemptTimeouts(config.attemptTimeout().toMillis() * 1000);
-    suspicionEndMicros = new long[nodes.size()];
+    nodeSelector = new NodeSelector(context.getCluster().topology());
     steering = new SteeringTable(nodes.size());
   }
 
@@ -71,34 +70,20 @@ final class Worker {
     }
   }
 
-  /**
-   * Returns the first node of {@code shard}, from {@code firstRank} on, that is not suspected. If
-   * all are, as after a merge of shards, it returns one of shard 0.
-   */
   int selectNode(int region, int shard, int firstRank) {
-    Topology topology = context.getCluster().topology();
-    List<Integer> regions = context.listRegionsByDistance(region);
-    long nowMicros = RunClock.getMicros();
-    for (int rank = firstRank; rank < firstRank + regions.size(); rank++) {
-      int node = topology.getNodeIndex(shard, regions.get(rank % regions.size()));
-      if (suspicionEndMicros[node] <= nowMicros) {
-        return node;
-      }
-    }
-    return shard > 0
-        ? selectNode(region, 0, firstRank)
-        : topology.getNodeIndex(shard, regions.get(firstRank % regions.size()));
+    return nodeSelector.selectNode(
+        context.listRegionsByDistance(region), shard, firstRank, RunClock.getMicros());
   }
 
   /** Returns the node that {@code homeNode} names for a first attempt, or else {@code homeNode}. */
   int steerRequest(int homeNode) {
     long nowMicros = RunClock.getMicros();
     int node = steering.selectNode(homeNode, nowMicros);
-    return suspicionEndMicros[node] <= nowMicros ? node : homeNode;
+    return nodeSelector.isSuspected(node, nowMicros) ? homeNode : node;
   }
 
   void suspectNode(int node) {
-    suspicionEndMicros[node] = RunClock.getMicros() + SUSPICION_MICROS;
+    nodeSelector.suspectNode(node, RunClock.getMicros());
   }
 
   void sendRequest(int node, PostRequest request, BiConsumer<Integer, byte[]> listener) {

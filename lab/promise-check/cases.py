@@ -85,7 +85,7 @@ class Cases(EdgeCheck):
         path.write_bytes(content)
 
     def flip_log_bits(self, name):
-        for path in self.cluster.get_data_directory(name).glob("state/log/*.log"):
+        for path in self.cluster.get_data_directory(name).glob("state/log/0*.log"):
             content = bytearray(path.read_bytes())
             content[20] ^= 1
             path.write_bytes(content)

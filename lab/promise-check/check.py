@@ -411,7 +411,9 @@ class Checker:
     def is_late_request(self, event):
         if target := self.versions.get(event.get("amended_id")):
             return target.has_passed_deadline(event["body"], self.get_wall_seconds(event["time"] + 1))
-        return self.is_late_withdrawal(event["plan"], event["time"] + 1)
+        ends = [self.convert_time(window["end"]) for window in event["plan"].get("reservations", [])]
+        is_ended = bool(ends) and max(ends) < event["time"] + 1
+        return is_ended or self.is_late_withdrawal(event["plan"], event["time"] + 1)
 
     def check_windows(self):
         """A 400 needs a window that is too old or a flight that has ended, and such a flight is never saved."""

@@ -114,6 +114,8 @@ No run had a refusal or a retry. The tests of gRPC's flow control and of batches
 
 ## What remains
 
+[A third round](input-backlog.md) made the sockets' backlog a signal after all, for clients that do not retry. The first point below holds for the others.
+
 - The targets of 300 ms for accepted plans, 150 ms for urgent ones and 100 ms for a first refusal are missed on real nodes whose API threads saturate: requests wait about 2 s in the sockets and the client, urgent ones too unless they have their own connection.
   In the model, urgent requests miss by the queue that builds before the first reaction.
 - Cancellations were urgent in the twelve-region runs, with a timeout of 1 s, which may explain their p99. They are now ordinary, which was not measured with twelve regions. A timeout of 250 ms refused urgent requests in the model.
@@ -126,7 +128,7 @@ No run had a refusal or a retry. The tests of gRPC's flow control and of batches
 These rules and values of release 0.4.0 are too detailed for the [manual](../README.md#documentation).
 
 Requests above a rate wait in a fair queue by operator, so a backlog drains without refusals. The node is *overloaded* once its rate has held requests back for 2.5 s, or 150 ms in a surge. They then get 429 within 50 ms, or 503 if most regions are not
-overloaded. Only an attempt that appears to be a retry before `Retry-After`, from any region, waits up to 8 s for its refusal. The time in the node's sockets is not limited.
+overloaded. Only an attempt that appears to be a retry before `Retry-After`, from any region, waits up to 8 s for its refusal. The time in the node's sockets is limited only [while refused requests do not return](input-backlog.md).
 
 Closures, withdrawals, emergencies, amendments in the air and clearances get 16 times the share of other requests. An amendment whose targets turn out to be on the ground is charged in full.
 

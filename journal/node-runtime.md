@@ -82,7 +82,7 @@ nodes share a machine. The young generation takes up to 1 GiB. A first start tou
 The files in `bin/jvm/` explain each JVM option.
 
 A node has four deciding threads, or one on up to two processors, and an API thread for every two processors, up to four; `--deciding-threads` and
-`-Dskyway.api.threads` set other limits. At low load, the API's event loops share threads.
+`-Dskyway.api.threads` set other limits. While it [sheds a surge](input-backlog.md), the API may use a thread for each processor, up to four. At low load, the API's event loops share threads.
 
 Uncompiled code would delay every region, so a starting node first *warms up* on synthetic traffic inside its own process. That takes up to 90 s at a
 cluster's first start, and 7 s on a restart. The API ports open afterwards or, if the node rejoins, once it serves or has spent 20 s catching up.

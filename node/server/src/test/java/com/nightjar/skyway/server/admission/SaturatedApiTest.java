@@ -51,9 +51,7 @@ final class SaturatedApiTest {
     assertThat(computeStartedShare()).isGreaterThan(0.8);
   }
 
-  /**
-   * Reproduces the known bug retries-keep-requests-in-sockets. The delay should be under 400 ms.
-   */
+  /** Expects the known issue retries-keep-requests-in-sockets. The delay should be under 400 ms. */
   @Test
   void leavesRequestsInSocketsIfRefusedRequestsReturn() {
     runSurge(1, SURGE_PER_MILLI);

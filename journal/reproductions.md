@@ -3,7 +3,7 @@
 **Problem.** Release 0.4.0 replaced the forced recovery, split flights, the first start and the links. Independent testers (models) had left 211 scripts for the bugs of 0.2.0, and 24 for those of 0.3.0.
 Most start real nodes. They are outside the tree, so CI does not run them. Did a redesign bring a bug back, and does the data of every release still open?
 
-A tester (a model) that wrote none of these changes ran them on 603c0b44d, up to seven at a time on four shared cores. The twelve-region scripts and the old data ran on fe9bcc785.
+A tester (a model) that wrote none of these changes ran them on 603c0b44d, up to seven at a time on four shared cores. The old data ran on fe9bcc785, and so did the twelve-region scripts, on twelve shared cores.
 It read each script's expected and actual result, because an exit code of 0 can hide a case that was never reached.
 
 ## Results
@@ -11,12 +11,11 @@ It read each script's expected and actual result, because an exit code of 0 can 
 | outcome | scripts |
 |---|---|
 | Passed unchanged | 205 |
-| Passed as an adapted copy | 13 |
+| Passed as an adapted copy | 15 |
 | Outdated: the trigger no longer exists, or the script expects a rule that has changed | 13 |
 | Show a [known issue](../docs/known-issues.md) | 2: `connected_majority_waits_for_attestation` (two of its three cases) and `new_group_waits_after_one_erased_disk` |
-| Not run | 2: `packet_loss_stops_every_region` and `broken_link_lifts_memory_limit`, which need 16 free cores |
 
-No script showed a regression.
+No script showed a regression. After later changes to the API's threads and to crossing plans, 36 scripts of those areas and of the worst bugs passed again on e6ac43de6.
 
 ### Adapted
 
@@ -33,7 +32,8 @@ No script showed a regression.
 | `clients/booked_delayed_flight_gets_400` | It takes `too_early` for an active flight |
 | `repeated_change_reports_failure` | It also drops the responses of `/amend`, and has a timeout of 12 s instead of 3 |
 | `started_split_flight_is_withdrawn` | The large flight is one plan |
-| `brief_loss_causes_lasting_congestion` | It does not wait for a tenth of the CPU to be idle, which the shared cores never were |
+| `brief_loss_causes_lasting_congestion`, `packet_loss_stops_every_region` | They do not wait for a tenth of the CPU to be idle, which the shared cores never were |
+| `broken_link_lifts_memory_limit` | It observes for 40 s instead of 140. The bug had shown within 30 s |
 
 ### Outdated
 

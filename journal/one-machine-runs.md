@@ -30,6 +30,42 @@ All eight runs passed. The rows are in the order of the runs. Of the plans, 95.2
 - The p99 of 392 comes from the run's last 5 s; no earlier second was above 108. Its cause was not traced.
 - At 60,000/s the cluster was overloaded from the first second, and decided 38,800 operations a second. No thread used more than a quarter of a core: the machine was full.
 
+## Second series: `local-rush`, seed 7103, 2d1562d97 against 9e396532
+
+All ten runs passed. Of the plans, 94.2% were admitted and 5.8% excluded; 7.0% of the operations were reads. Only the run at 100,000/s had refusals.
+The three runs of [Ratis](total-order-baseline.md#release-040) followed the first, sixth and last rows.
+
+| build | p50 | p99 | p99.9 | CPU s | cores: partitions, API, protocol, log, store | stolen cores |
+|---|---|---|---|---|---|---|
+| 0.3.0 | 80.0 | 112.1 | 153 | 597 | 8.4, 4.3, 3.7, 1.0, 1.4 | 0.08 |
+| 0.4.0 | 80.7 | 93.3 | 100.5 | 421 | 5.3, 2.8, 2.5, 0.9, 0.5 | 0.02 |
+| with a flush interval of 6 ms | 84.5 | 96.5 | 103.5 | 396 | 5.5, 2.9, 2.3, 0.8, 0.6 | 0.02 |
+| with all defaults of two processors, unpinned | 87.7 | 105.5 | 119 | 365 | 5.4, 2.5, 2.2, 0.8, 0.6 | 0.01 |
+| pinned to two cores a node | 85.9 | 100.3 | 110 | 308 | 4.6, 2.0, 1.8, 0.6, 0.4 | 0.01 |
+| 0.3.0 | 78.6 | 97.0 | 128 | 562 | 8.1, 4.1, 3.7, 1.0, 1.2 | 0.02 |
+| 0.4.0 | 80.5 | 93.2 | 100.7 | 411 | 5.7, 3.0, 2.7, 0.9, 0.5 | 0.01 |
+| 0.4.0 at 100,000/s for 15 s, seed 7105 | 7,280 | 20,960 | infinite | 670 | 6.4, 6.9, 2.8, not recorded, 0.6 | 0.02 |
+| 0.3.0 | 78.8 | 95.5 | 113 | 565 | 8.0, 4.2, 3.8, 1.0, 1.1 | 0.03 |
+| 0.4.0 | 82.0 | 96.4 | 105.6 | 472 | 6.7, 3.5, 3.2, 1.0, 0.6 | 0.49 |
+
+- The pairs give 0.71, 0.73 and 0.84 of 0.3.0's CPU time; the last had stolen time. The p99 misses 92 ms by 1 to 4, and the p99.9 meets 105 in two runs of three.
+- On a quiet host 0.3.0's steady p99 is nearly as good, and its p50 is 1 to 3 ms lower. Its first 5 s had a p99 of 156 to 428 ms, against 98 to 99.
+- At 100,000/s the machine was 28 cores busy, and 44,700 operations a second were answered, beside 1.1 million refusals after the warm-up. The API threads' share rose from a fifth
+  to over a third. The generator was 356 ms late at p99. The highest rate that has been seen to hold is 40,000/s; no rate between that and 60,000 was run.
+
+### Why two pinned cores cost less
+
+Each step adds to the previous one, and is one run. The default's two quiet runs differ by 10 CPU seconds.
+
+| step | CPU s saved, of 416 | p99 |
+|---|---|---|
+| a flush interval of 6 ms instead of 3 | 20 | + 3 |
+| `-XX:ActiveProcessorCount=2`: one deciding and one API thread, two collector threads, a young generation of 96 MiB | 31 | + 9 |
+| affinity | 57 | − 5 |
+
+Half of the gain is affinity, which lowered every kind of thread by 15 to 20%. A node that has its own machine gets that already, so it is a cost of sharing one host and no default can gain it.
+The other half costs 12 ms at the p99, and leaves one deciding thread at 0.55 of a core. The defaults therefore stay. Pinning 0.3.0 was not measured, so 308 against 562 is no fair ratio.
+
 ## Figures removed from the manual
 
 Isolation, with a release before 0.4.0: the other operators' p99 in one unchecked run at 20,000/s.

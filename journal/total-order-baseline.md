@@ -61,3 +61,21 @@ These rules and values of release 0.4.0 are too detailed for the [manual](../REA
 Skyway runs with TLS, tokens and HTTP/2. The baseline is Skyway's engine and store behind one Apache Ratis log with fsync and twelve voters, over HTTP/1.1
 without TLS. Its leader is in the best region and appends a batch every 4 ms, and its reads are local. On separate machines, run `bench ratis-node` on each
 host of an insecure cluster with the twelve reference regions and gRPC ports, and send with `bench run --timeout-ms 0`.
+
+## Release 0.4.0
+
+Ratis 3.1.2 ran with the engine and store of 2d1562d97, between [Skyway's checked runs](one-machine-runs.md) on one machine, with the same profile, seed and rate:
+
+```sh
+bin/skyway bench compare --systems ratis --profile local-rush --rates 40000 --seconds 40 --warm-up-seconds 20 --priming-seconds 15 --seed 7103 --repetitions 1 --output ratis
+```
+
+| p50 | p99 | p99.9 | cores | stolen cores |
+|---|---|---|---|---|
+| 166 | 259 | 288 | 16.5 | 0.04 |
+| 159 | 249 | 294 | 15.9 | 0.02 |
+| 162 | 256 | 314 | 16.2 | 0.03 |
+
+Every operation was answered. The baseline has no listing, so no answer was checked. Its first 10 s at full rate had a p99 of up to 1.5 s, so it got twice Skyway's warm-up.
+It also had no TLS, tokens or packet emulator, and the project's own generator; its cores include the delay proxies. Skyway's p99 was 93 to 96 ms, which is 2.7 times lower, on 13.7 to 15.7 cores.
+Ratis's p99 is about 105 ms above its floor of 147, so a better-tuned log might narrow the ratio, but not below 1.6.

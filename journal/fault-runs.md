@@ -98,6 +98,45 @@ A rehearsal of the commands (`random`, 8 s, no fault injected, passed) is not co
 Nodes of every two-shard run, and of the twelve-region `empty-disk`, logged an error from Netty: "Failed to submit a listener notification task.
 Event loop shut down?". In all 61 entries of the three-region runs, `LayoutQuery.connectSocket` used an event loop that had terminated. It broke no promise. It now runs on that loop, and fails once the loop stops (`PeerListenerTest`).
 
+## Fifth series: every scenario, twice
+
+All 22 scenarios ran as deployed at 603c0b44d (seeds 601 to 622) and at af41030dd (701 to 722), after the last change of the protocol. All 44 runs passed, and none was repeated.
+Three regions and the generator shared two cores of a busy machine with other work, at 200 operations/s for 25 to 90 s. The warm-up was limited to 10 s and 7 s, so the nodes were
+cold, and the latencies show little. Stolen time was under 0.1 cores. 5% of the plans went to two regions, and 5% were followed by session reads.
+
+Each fault struck one region, except that `kill-five` killed two of the three, and `restart-all`, `rolling-restart` and the link faults touched all. Bandwidth limits were scaled to 3%.
+Cells give `verdict_all` and its counts for the whole load, for the first commit and the second. The tool abandons 1% of the plans after one refusal, on purpose.
+
+| scenario | workload | plans | undecided (abandoned) | refusals | p99 | unfaulted p99 |
+|---|---|---|---|---|---|---|
+| `random` | conflicts | 11,875; 17,821 | 3 (3); 3 (3) | 260; 153 | 5,883; 1,627 | 6,141 |
+| `empty-disk` | conflicts | 5,920; 13,843 | 0; 0 | 0; 0 | 207; 527 | 160; 577 |
+| `old-disk` | mixed | 5,712; 13,332 | 0; 0 | 0; 0 | 672; 278 | 519; 192 |
+| `restart-all` | incident | 11,202; 16,816 | 5,794 (0); 3,556 (1) | 2,454; 1,152 | infinite; infinite |  |
+| `kill-one` | rush | 5,634; 13,066 | 0; 0 | 0; 0 | 467; 356 | 316; 137 |
+| `kill-five` | rush | 5,616; 16,850 | 3,927 (8); 7,609 (30) | 18,589; 41,794 | infinite; infinite | infinite; infinite |
+| `partition` | dense-conflicts | 5,752; 4,768 | 4 (4); 0 | 629; 538 | 390; 358 | 344; 309 |
+| `one-way-partition` | conflicts | 5,932; 4,943 | 5 (5); 7 (7) | 835; 685 | 650; 709 | 584; 253 |
+| `pause` | mixed | 5,708; 4,739 | 2 (2); 5 (5) | 295; 353 | 8,616; 7,319 | 369; 183 |
+| `slow-node` | rush | 5,650; 4,687 | 0; 0 | 0; 24 | 2,235; 4,519 | 140; 288 |
+| `rolling-restart` | conflicts | 11,874; 17,813 | 0; 0 | 3; 0 | 254; 366 |  |
+| `saturated-links` | rush | 5,630; 4,706 | 0; 0 | 1; 0 | 5,087; 922 |  |
+| `none` | rush | 5,628; 4,699 | 0; 0 | 0; 0 | 334; 336 | 334; 336 |
+| `loss` | rush | 5,621; 4,687 | 0; 0 | 0; 0 | 315; 371 |  |
+| `loss-high` | conflicts | 5,933; 4,960 | 0; 0 | 0; 0 | 394; 286 |  |
+| `loss-burst` | mixed | 5,722; 4,750 | 0; 0 | 0; 0 | 475; 439 |  |
+| `stutter` | conflicts | 5,938; 4,953 | 0; 0 | 0; 0 | 238; 191 | 250; 181 |
+| `stutter-three` | long-routes | 6,000; 5,000 | 0; 0 | 0; 0 | 946; 741 | 1,163; 875 |
+| `reorder` | dense-conflicts | 5,746; 4,764 | 0; 0 | 0; 0 | 3,754; 339 |  |
+| `narrow-links` | rush | 5,590; 4,676 | 0; 0 | 0; 0 | 6,085; 201 |  |
+| `loss-low` | long-routes | 6,000; 5,000 | 0; 0 | 0; 0 | 5,063; 381 |  |
+| `busy-cpu` | incident | 5,597; 4,692 | 0; 0 | 0; 0 | 618; 1,088 |  |
+
+- Wherever a majority remained, the only undecided plans were the abandoned ones. `restart-all` and `kill-five` left no majority until the JVMs had restarted, which took up to 42 s on these cores.
+- The p99s of seconds in the first commit's `reorder`, `narrow-links` and `loss-low` did not recur. Those of the last two coincided with a second cluster on the same cores.
+- In the first commit's short runs, a restarted node often served only after the load, so the second commit's restart scenarios last 70 or 90 s.
+- The tool cannot check `large-plans`: a rehearsal gave the [known false alarm](large-plans.md#the-outside-checkers-false-alarm).
+
 ## A planted bug that escaped
 
 After a change to when frames are sent, 200 seeds no longer found `EARLY_COMMIT` as a lost plan. The test had been lucky: that needs a crash within

@@ -55,12 +55,12 @@ With the AOT cache and the full warm-up. *Nearly final* lacks the last of the th
 | never retry | before | 53,300; 55,800; 54,200 | 2,626; 3,021; 2,792 | 2,300; 2,381; 2,335 | 3 s without the cache |
 | | nearly final | 37,700; 35,000; 38,600 | 256; 363; 318 | 174; 201; 180 | 1 s |
 | | **4a94597ff** | 38,900 | 828 | 368 | 1 s |
-| | with the faster floor below | 32,900; , | 494;  | 330;  | 1 s |
+| | with the faster floor below | 32,900; 36,600 | 494; 489 | 330; 326 | 1 s |
 | retry at once | before | 56,300; 54,200; 50,500 | 2,866; 2,859; 2,828 | 2,293; 2,335; 2,426 | 9; 11; 12 s |
 | | **4a94597ff** | 61,100; 48,100 | 2,744; 3,009 | 2,255; 2,367 | 7; 14 s |
 | | with the faster floor below | 46,800; 44,900 | 2,749; 2,923 | 2,374; 2,353 | 13; 14 s |
 
-Only the run with 48,100 was checked, and passed. The median accepted plan of clients that never retry took about 125 ms instead of 1,400 to 1,700, and the median refusal 31 to 56 ms instead of 2,000.
+Only the run with 48,100 was checked, and passed. The median accepted plan of clients that never retry took 120 to 160 ms instead of 1,400 to 1,700, and the median refusal 31 to 85 ms instead of 2,000.
 
 **This is a trade-off, and the targets are still missed.** Prompt answers cost 30% of the throughput, where the target allows 10%. Clients that retry at once gain nothing, and probably lose a tenth of it and 2 s of recovery: the node sheds for about 0.3 s
 before it detects them, its rate falls to a quarter, and it needs 1.5 s to rise again. We chose it because a closure or an emergency cannot overtake a queue in a socket. Urgent requests were not timed apart.

@@ -104,7 +104,7 @@ All 22 scenarios ran as deployed at 603c0b44d (seeds 601 to 622) and at af41030d
 Three regions and the generator shared two cores of a busy machine with other work, at 200 operations/s for 25 to 90 s. The warm-up was limited to 10 s and 7 s, so the nodes were
 cold, and the latencies show little. Stolen time was under 0.1 cores. 5% of the plans went to two regions, and 5% were followed by session reads.
 
-Each fault struck one region, except that `kill-five` killed two of the three, and `restart-all`, `rolling-restart` and the link faults touched all. Bandwidth limits were scaled to 3%.
+Each fault struck one region, except that `kill-five` and `stutter-three` struck two of the three, and `restart-all`, `rolling-restart` and the link faults touched all. Bandwidth limits were scaled to 3%.
 Cells give `verdict_all` and its counts for the whole load, for the first commit and the second. The tool abandons 1% of the plans after one refusal, on purpose.
 
 | scenario | workload | plans | undecided (abandoned) | refusals | p99 | unfaulted p99 |
@@ -133,8 +133,9 @@ Cells give `verdict_all` and its counts for the whole load, for the first commit
 | `busy-cpu` | incident | 5,597; 4,692 | 0; 0 | 0; 0 | 618; 1,088 |  |
 
 - Wherever a majority remained, the only undecided plans were the abandoned ones. `restart-all` and `kill-five` left no majority until the JVMs had restarted, which took up to 42 s on these cores.
-- The p99s of seconds in the first commit's `reorder`, `narrow-links` and `loss-low` did not recur. Those of the last two coincided with a second cluster on the same cores.
+- The p99s of seconds in the first commit's `reorder`, `narrow-links` and `loss-low` did not recur, and were not traced. Other clusters used the same cores at times.
 - In the first commit's short runs, a restarted node often served only after the load, so the second commit's restart scenarios last 70 or 90 s.
+- 4a94597ff changed the API's event loops after this series, and no scenario here ran on it.
 - The tool cannot check `large-plans`: a rehearsal gave the [known false alarm](large-plans.md#the-outside-checkers-false-alarm).
 
 ## A planted bug that escaped

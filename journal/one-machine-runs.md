@@ -28,7 +28,7 @@ All eight runs passed. The rows are in the order of the runs. Of the plans, 95.2
 
 - The two pairs in which 0.3.0 kept up give 0.83 and 0.86 of its CPU time. The target was 0.5.
 - The p99 of 392 comes from the run's last 5 s; no earlier second was above 108. Its cause was not traced.
-- At 60,000/s the cluster was overloaded from the first second, and decided 38,800 operations a second. No thread used more than a quarter of a core: the machine was full.
+- At 60,000/s the cluster was overloaded from the first second, and answered 38,800 operations a second. 26 cores were busy, and no thread used more than a quarter of one, so the limit is the machine and not one thread.
 
 ## Second series: `local-rush`, seed 7103, 2d1562d97 against 9e396532
 
@@ -65,6 +65,29 @@ Each step adds to the previous one, and is one run. The default's two quiet runs
 
 Half of the gain is affinity, which lowered every kind of thread by 15 to 20%. A node that has its own machine gets that already, so it is a cost of sharing one host and no default can gain it.
 The other half costs 12 ms at the p99, and leaves one deciding thread at 0.55 of a core. The defaults therefore stay. Pinning 0.3.0 was not measured, so 308 against 562 is no fair ratio.
+
+## Isolation
+
+Twelve regions were not run again. One run at af41030dd had three regions at 3,000/s on eight cores of a Xeon, which a test suite also used. The warm-up was limited to 25 s, the loops lasted 8 s,
+and 0.04 cores were stolen. `verify` passed, and no operation of the other operators was refused or unanswered. The two loops of plans, which cannot be verified, were omitted.
+
+| loop | the others' p99 on that node | elsewhere | target of +10% and +5% |
+|---|---|---|---|
+| quiet phases: median, and range | 52.8, 52 to 77 | 57.9, 56 to 68 | |
+| listings | 56.4 | 58.1 | met |
+| dry runs | 55.4 | 57.2 | met |
+| occupancy | 58.4 | 60.0 | missed |
+| inquiries | 66.0 | 62.8 | missed |
+| alternatives | 56.9 | 59.4 | met |
+| feed replays | 64.2 | 60.5 | missed |
+
+The misses lie within the range of the quiet phases, so this run neither shows the target nor refutes it.
+
+## Not measured
+
+- Both series precede 4a94597ff, which changed the API's event loops.
+- No load lasted 60 s. The [stalls of 0.5 s](large-plans.md#effect-on-the-rush) that began at about 2.5 million stored plans lie beyond these runs' 1.1 million.
+- The manual's figures for conflicts, bursts, links, single calls and `large-plans` are those of earlier commits of this release, and were not repeated.
 
 ## Figures removed from the manual
 

@@ -23,7 +23,7 @@ operators send 250 operations/s, open loop, to random nodes, dead ones included.
 
 ## Release 0.4.0
 
-A tester (a model) who wrote none of the product worked from the brief and the manual, and read product code only after a failure. It then wrote the fixes below.
+A tester (a model) who wrote none of the product worked from the requirements and the manual, and read product code only after a failure. It then wrote the fixes below.
 
 ### Promises
 

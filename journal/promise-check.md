@@ -46,6 +46,28 @@ A tester (a model) who wrote none of the product worked from the requirements an
 **The proxies passed only TCP,** so every earlier recorded run with partitions had used the links' fallback. They now relay UDP, and can drop, duplicate and reorder it; `--tcp` keeps the fallback.
 `slow_down_node` pauses a node for three quarters of the time, so that its region steers and forwards its requests. The recorder's clients do not follow `Skyway-Steer`.
 
+### Results on 3651b7da8
+
+Each run was made once, four at a time on 20 cores of a shared machine. Recorded runs are secure, with HTTP/2 and 60 to 100 operations/s beside the flights and zones.
+**No check failed, no acknowledged plan was lost outside a salvage, and the recorder reported no stall.**
+
+| Regions × shards | Run | Seed | Result |
+|---|---|---|---|
+| 3 × 2 | changes and backups; 12 faults, with a shard's outage, 5% loss and a slow node | 501 | 12,798 plans |
+| 3 × 2 | changes and backups; the other 11 faults, with up to 100% loss | 502 | 11,034 plans |
+| 3 × 2 | changes; a kill amid mixed versions, a rolling upgrade, its rollback, a second upgrade and `finalize` | 503 | 8,404 plans |
+| 3 × 1, then 3 × 2 | changes; three layout changes with faults, a new CA, two moved nodes, damaged blocks on running and on stopped nodes | 504 | 10,458 plans |
+| 3 × 1 | changes, 3 faults | 505 | 3,876 plans; all 67 planted errors were reported |
+| 3 × 1 | an upgrade from 0.1.0 after SIGKILL, 2 faults, links on TCP | 506 | 3,116 plans |
+| 3 × 2 | `salvage.py --adopt` | 30, 11 | 842 acknowledged plans; the 350 missing ones were reported or lay in damaged zones |
+| | `regressions.py`; `edges.py --http2` | | 340 of 340; 219 of 219 |
+
+The earlier version of the rolling upgrade is this tree without its last cluster version, so the run tests the mechanism and not an old decoder. In a separate probe with 5% loss, no link used TCP, and a node sent 1,134 repair packets in 8 s.
+After the salvage's fix, 16 earlier runs of `salvage.py --adopt` passed: 10 adopted stores, and 6 refused, as for a damaged index, and used a full restore.
+
+**Not checked:** more than three regions, overload, power loss, wrong clocks, the default warm-up, gRPC under faults, `memory.py`, and clients that follow `Skyway-Steer`.
+After the moves, the recorder could not read `skyway_repaired_blocks_total` from two nodes until their next restart. That is unexplained; their listings were right.
+
 ### Findings
 
 | Finding | Outcome |
@@ -60,11 +82,15 @@ A tester (a model) who wrote none of the product worked from the requirements an
 | One of 2,714 refused amendments had no documented reason: a diversion that was decided before the take-off, and arrived after it | The refusal is right. The OpenAPI file and the check now have it |
 | A grounded flight is believed when its diversion starts in the air | [No wrong answer](bug-amendment-trusts-stated-progress.md#delays) |
 
-Three expectations of the check were wrong or outdated:
+Five expectations of the check were wrong or outdated:
 
 - It did not know provisional suspensions. A 403 is now permitted from such a command until 12 s after the next `resume`, and neither command must create a version.
 - It issued tokens during outages without `--generation`.
 - The first `move_nodes` required availability while the earlier process was being fenced. One plan that had been forwarded to it got 504, as in a crash. The interval now starts once the new process serves, and covers all nodes.
+- A new flight that ends while it is sent may get the 503 of a filing deadline, as an amendment may. One did.
+- A scripted case flipped a byte in the log's 6-byte `gc.log` too, and raised `IndexError`.
+
+In a rehearsal with three clusters on four busy cores, `regressions.py` also got two 503s beside idle connections, and one node did not exit within 15 s. Those checks are unchanged, and passed above.
 
 By hand, about 100 valid and invalid requests to batches, zone syncs, permits, `flights --under` and the Python package found only the rows above. No refused request saved anything.
 A provisional suspension held on an isolated node within 3 s of the heal, and on an empty disk from its first answer. A node that had missed `resume` did not revive it. A started flight could still be shortened.

@@ -66,7 +66,7 @@ The earlier version of the rolling upgrade is this tree without its last cluster
 After the salvage's fix, 16 earlier runs of `salvage.py --adopt` passed: 10 adopted stores, and 6 refused, as for a damaged index, and used a full restore.
 
 **Not checked:** more than three regions, overload, power loss, wrong clocks, the default warm-up, gRPC under faults, `memory.py`, and clients that follow `Skyway-Steer`.
-After the moves, the recorder could not read `skyway_repaired_blocks_total` from two nodes until their next restart. That is unexplained; their listings were right.
+One read of `/metrics` under load gave no value on two nodes, and one in the rehearsal. Its status was not recorded, so that is unexplained; the two nodes logged their repairs.
 
 ### Findings
 

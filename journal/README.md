@@ -4,6 +4,7 @@ One file for each design decision: the problem, the options with their numbers, 
 time; the [manual](../README.md#documentation) describes today's product. Each `bug-NAME.md` records a bug: its finder, cause, fix, test and cost.
 Its `Reports` line names each report by its tester's area and number; `known` marks one from this journal. `grep -L 'Status: fixed' bug-*` lists the open ones.
 A bug file names the code and tests of its time; its scripts are in `lab/known-bugs` at commit 9e396532. [remainders](remainders.md) says what became of each case that a fix left open.
+[targets](targets.md) puts each target of release 0.4.0 beside its measured figure.
 The two `recovery-model-*.patch` files are separate changes to the C++ model of one stream, which is outside the tree. Apply one with `patch -p1`, and run its `run.sh`.
 
 | area | entry | question |
@@ -30,7 +31,7 @@ The two `recovery-model-*.patch` files are separate changes to the C++ model of 
 | | [memory-limit](memory-limit.md) | What happens when the live plans fill the heap? |
 | | [operator-quotas](operator-quotas.md) | How much memory and airspace may one operator hold? |
 | | [scaling](scaling.md) | What limits many shards on small machines? |
-| | [separate-machines](separate-machines.md) | What does the rush cost on 12 to 204 unselected machines? |
+| | [separate-machines](separate-machines.md) | What does the rush cost on 12 to 384 unselected machines? |
 | | [idle-polling](idle-polling.md) | Why do nodes fall behind on machines with idle cores? |
 | | [shard-map](shard-map.md) | How are zones divided between shards? |
 | | [load-spreading](load-spreading.md) | How does load follow capacity? |

@@ -104,3 +104,10 @@ Each case ran once, and passed every check. The last three were also overloaded 
 | one busy loop, and then 2% loss, a killed region and a one-way partition | 95,291 | p99 71 ms in the last second |
 
 The limit refused only 3,476 to 9,345 attempts. So a sudden loss of CPU time still makes a shard unavailable, like the step above. No run hit a moderate overload, and none measured the nodes' share of the core.
+
+## On 384 machines
+
+[The large run](separate-machines.md#the-large-run) had this fix, and still collapsed. One node of the national network's shard was killed at about 11,000 entries a second, and the other eleven stopped serving within 3.5 s.
+The limit refused almost nothing. From the logs and counters, without a profile, that shard failed in its protocol threads or links, and not in its deciding queues: up to five of its streams were under surrogates.
+The limit needs six of twelve nodes to report a backlog, so it has no signal while at most five are late or silent, or without a majority. Requests for votes also continue to a node that reports no queue.
+No test reproduces this case.

@@ -91,7 +91,7 @@ Commit 7c2df70c, seeds 901 to 904. `docs/scaling.md` has the figures. The earlie
 
 The export began 25 s after the collapsed last load, and did not wait for the nodes. The twelve regions then had eight different digests, so the replicas were not final, and a store's listing omits the crossing plans that it has deferred.
 All 42 printed witnesses with a position lie in the last load's final 45 s. Missing plans would also explain the other kinds. **That is an inference:** the nodes' disks were reused before the result was read.
-The export now waits until each exporting node is healthy and has a stable digest under `consistency=latest`; no verification has completed with that change. The collapse must be repeated with it.
+The export now waits until each exporting node is healthy and has a stable digest under `consistency=latest`. [Later runs](bug-early-export-loses-plans.md) reproduced the failure with early exports only, and the collapses on 48 and 384 machines below passed.
 
 ### A second run on the 204 machines
 
@@ -107,21 +107,60 @@ Seed 905. They held 150,000/s for two minutes with no unhealthy node, at a p99 o
 **Question.** Does an export during a collapse explain the failed verification? Forty-eight machines are the fewest on which one shard can fall behind three others, with kills and with the same export steps.
 One run is exported twice: at once, and from other nodes after its state is final.
 
+Commit 603c0b44, seed 904, 90,000/s for 35 s with seven kills. One shard's machines had one of their two processors switched off. 84% of the operations were answered, and `verify` passed all 3.3 million plans.
+**The early export was not early.** It waited for the restarting nodes, began 33 s after the load, and had the final digest. So this run shows only that a collapse loses nothing; [local runs](bug-early-export-loses-plans.md) show the cause.
+
 ## Twelve machines, verified
 
 **Question.** Are all answers right in ten minutes of the rush, and under faults? What do machines of 8 cores carry? One machine cannot hold those plans in twelve replicas, nor give twelve nodes 8 cores each.
+
+Commit 603c0b44, seed 912, on 4 cores: ten minutes, then Dallas down, then five regions down. `verify` passed all 26.9 million plans, in up to 15 minutes on machines of 8 cores. `docs/scaling.md` has the figures.
+
+- The ten minutes had no refusal and no unhealthy second, but a p99 of 237 ms against the earlier 165, with 0.36 stolen cores on the mean machine. Dallas's clients had 373, and the other regions' 135 to 244. Dallas's deciding threads waited 1.28 cores for the 0.88 that they ran.
+- The index was full at about 26 million plans, 3 s before the last load ended, so 5.7% of that load got 429.
+- On 8 cores (e83082bb, seed 913; 5.2 million plans passed), hosts withheld 1.1 to 1.2 cores of the mean machine and up to 3.2. At 100,000/s the p99 of the last 20 s was 208 to 277 ms, after 1,525 at the start. The busiest machine used 4.7 cores.
+
+A first load of ten minutes is void, because one generator machine missed its start. A load now starts only when all of them are ready.
 
 ## The large run
 
 **Questions.** Do many shards keep the promises and the latency when three plans in ten cross, with a node killed every 5 s? Does the national network's shard now refuse its excess instead of collapsing?
 The run was meant for 960 machines, and would take about 900 core-hours. Only 240 were available, which pays for one run on 384.
 
+Commit e83082bb, seed 921, 32 shards and twelve generator machines. The machines started in 5 minutes, and all nodes were healthy under 3 minutes later.
+
+**The planned load, `local-rush` at 250,000/s, never started.** I had created the cluster for `rush`, to run both, and the generator refuses another workload's airspace. I had not rehearsed that combination.
+Its twelve kills happened without load. The remaining time paid for one load, so the first question is answered only for the promises.
+
+`rush` at 140,000/s had a p99 of about 200 ms through the warm-up and the first kill. The second kill struck the national network's shard, and **the cluster collapsed.** It answered 87% of the operations of the 60 s.
+`verify` passed all 8.7 million plans, and all twelve regions had their digest.
+
+| seconds after that kill, roughly | from the nodes' logs |
+|---|---|
+| 2 to 3.5 | The shard's other eleven nodes stop serving |
+| 4.5 to 6 | Shards 7 and 0 do too |
+| 7 to 10 | Most nodes of eleven more shards do, each for some seconds |
+
+- **The limit on parts did not act.** It refused 68 plans a second, while the nodes counted 1.8 million requests for votes. [The bug file](bug-overloaded-shard-collapses.md#on-384-machines) has the likely reason.
+- **Shard 0 was the generator's doing.** When all nodes of a shard had failed, it sent their requests to shard 0, whose nodes answered 2,000 a second each and were unhealthy for 44 s. It now spreads them over all shards. The Java client falls back to its configured addresses, so clients that share one address would do the same.
+- **Five shards had almost no plans,** and two had none. I assume that the map's search stops improving once the national network bounds the busiest shard.
+- The mean node had 13,800 incoming TCP segments a second, and its protocol thread used as much CPU as its deciding threads.
+
 ## Kills before and after the limit on parts
 
 **Question.** The large run collapsed after a kill, and was the first on machines with the new rule for late votes. Does that rule make a kill worse? One machine cannot run 48 nodes without saturating.
 
+Three alternating pairs on 48 machines of 2 cores, at 50,000/s for 30 s with six kills. Each pair had one seed and the same kills. Every operation was answered, and all six runs passed `verify`.
+
+| build | p50 | p99 | p99.9 | mean node's cores | mean stolen cores |
+|---|---|---|---|---|---|
+| before, 603c0b44 | 99; 110; 108 | 238; 719; 1,564 | 588; 1,580; 3,408 | 0.67; 0.65; 0.71 | 0.12; 0.09; 0.23 |
+| after, e83082bb | 105; 102; 102 | 272; 355; 332 | 540; 1,121; 849 | 0.71; 0.70; 0.72 | 0.20; 0.13; 0.14 |
+
+So at this size it is no worse, and probably shortens the worst stalls, for about 5% more CPU time. No shard was as near its capacity as the national one of the large run.
+
 ## Next bottlenecks
 
-1. A shard that falls behind takes the others with it, and the national network's shard is the first. It would get 40,000 entries/s at 500,000 operations/s, and fell behind at 12,000.
+1. The national network's shard, which is one zone. It would get 40,000 entries/s at 500,000 operations/s, and on 2 cores it does not survive a kill at 11,000. Its failure then takes the other shards with it.
 2. Each replica's 18 µs a plan in the deciding threads, which limits twelve machines of 4 cores to about 60,000/s.
 3. A restarted node's compilation and first touch of memory, which fill its machine for 15 to 50 s.

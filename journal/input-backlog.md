@@ -6,7 +6,7 @@ In a surge, requests waited over 2 s in the sockets and the client, where neithe
 
 ## Method
 
-Three secure regions on two pinned cores each, of a shared Xeon at 2.1 GHz, got `local-rush` at 108,000 operations/s for 8 s in place of 12,000. That is twice their capacity, not three times. The outside generator
+*Before* is 603c0b44, which also lacks some unrelated changes. Three secure regions on two pinned cores each, of a shared Xeon at 2.1 GHz, got `local-rush` at 108,000 operations/s for 8 s in place of 12,000. That is twice their capacity, not three times. The outside generator
 either never retries, or retries at once in the next region. Latency counts from the intended send of a first attempt. A request that the generator cannot send within 2 s counts as refused. At most 0.1 cores were stolen during a surge,
 but other work shared the caches, and equal runs differ by 10% or more.
 

@@ -87,7 +87,7 @@ The misses lie within the range of the quiet phases, so this run neither shows t
 
 - Both series precede 4a94597ff, which changed the API's event loops.
 - No load lasted 60 s. The [stalls of 0.5 s](large-plans.md#effect-on-the-rush) that began at about 2.5 million stored plans lie beyond these runs' 1.1 million.
-- The manual's figures for conflicts, bursts, links, single calls and `large-plans` are those of earlier commits of this release, and were not repeated.
+- The manual's figures for conflicts, links and single calls are those of earlier commits of this release, and were not repeated. [Heavy workloads](conflict-workloads.md) has later, unchecked runs of `large-plans`, `bookings` and `long-routes`.
 
 ## Figures removed from the manual
 

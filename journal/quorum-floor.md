@@ -56,7 +56,7 @@ A seed replays only at its commit, so these are scripts of the traced causes. Se
 | 400 from 47200001 | 37cf2c0a7 | all passed |
 
 Five of those eight were layout changes; in the two that were traced, a successor's clock led its predecessor's, which 44ad58f2c addresses. In 47000324 and 47000999 a shard refused to follow a floor that its remaining budget did not cover, so the bound is now 10 minutes, whatever the budget.
-In 47001043 wrong clocks kept two shards 894 s apart. Following that far would refuse most flights in a correct shard, so it stays a limit, and the progress check corrects the clocks in that case alone. 20,000 seeds need about 14 CPU hours, and were not run.
+In 47001043 wrong clocks kept two shards 894 s apart. Following that far would refuse most flights in a correct shard, so it stays a limit, and the progress check corrects the clocks in that case alone.
 
 On real nodes, a bare majority with log writes of 2, 4 and 8 s decided 100 of 100 plans each, with `wait_ms` of 25 s.
 
@@ -68,6 +68,27 @@ An independent tester (a model) ran each of these twice on real nodes, at 10 pla
 | | one shard's majority steps by +120 s, and back | 3 and 5 refusals in the half second of the step, then within 0.5 s |
 | three regions | one slow disk; two with log writes of 3 s; all with 6 s | 0.1 s; up to 4.9 s; up to 11.9 s, without a refusal |
 | | one of the two slow nodes is killed, and restarts | up to 11.6 s, which is four writes, and 503 for about 1.4 s. The manual had promised two |
+
+## The 20,000 seeds
+
+| seeds | commit | passed | with distant shards | with an attestation | CPU hours |
+|---|---|---|---|---|---|
+| 1,000 from 49000001, with `skyway simulate` | 194e88e16 | all | 7 | not counted | not measured |
+| 7,503 in 14 ranges from 49100000 | 194e88e16 | all | 26 | 1,041 | 4.9 |
+| 9,538 in 7 ranges from 49500000 | 917b179d0 | all | 52 | 1,371 | 5.3 |
+| **20,000 from 50000001** | fe9bcc785, after the last protocol change | **19,999** | 92 | 2,890 | 10.7 |
+
+The last three runs called `Simulator.runSimulation` from a driver that logs each seed. Seed 50018553 found [a stale read](bug-latest-plan-read-during-handover.md). No seed failed the progress check.
+That check keeps two exemptions, which the table counts: it corrects the clocks of shards that are over 10 minutes apart, and attests a majority under the known issue `majority-waits-for-attestation`.
+
+A seed has about a million events, and its profile is flat. These are single runs of the same 60 seeds, side by side on four shared cores. Every seed had the same event count in all four.
+
+| simulator | collector | CPU seconds of the simulating thread |
+|---|---|---|
+| before | G1 | 161 |
+| before | serial, with compact headers and huge pages | 134 |
+| polls build no whole `NodeStatus`, and tasks without a delay bypass the heap | the same | 117 |
+| the same | parallel, with those options; now the default of `skyway simulate` | 116 |
 
 ## Cost and limits
 

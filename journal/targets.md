@@ -5,7 +5,7 @@ Most capacity and latency targets were **not reached.** The last column names th
 
 | area | target | measured | reached | bottleneck or record |
 |---|---|---|---|---|
-| Wrong answers | Every known loss, wrong answer and leak is fixed or shown impossible | Each has a test, or an argument | yes | [reproductions](reproductions.md), [salvage](salvage.md) |
+| Wrong answers | Every known loss, wrong answer and leak is fixed or shown impossible | Each has a test, or an argument, except [one stale read](bug-latest-plan-read-during-handover.md) | in part | [reproductions](reproductions.md), [salvage](salvage.md) |
 | | Twelve regions keep the promises under `random` and `restart-all` | They did, and decided 99.6% and 74% | yes | [fault-runs](fault-runs.md) |
 | Flights | One plan for a large flight or closure; amendments; final clearances | Built, and in the promise check | yes | [large-plans](large-plans.md), [amend-call](amend-call.md), [final-clearances](final-clearances.md) |
 | | Very large plans add under 10% to the rush's p99 | 98; 161; 170 against 261; 94; 146 | not shown | The runs vary by more than that |
@@ -31,7 +31,7 @@ Most capacity and latency targets were **not reached.** The last column names th
 | | 204, with kills: 250,000/s at 150 | `local-rush` 150,000/s at 209, not verified. `rush` collapsed at 150,000/s | no | [The national network's shard](bug-overloaded-shard-collapses.md) |
 | | 960, with kills: 500,000/s at 150 | Not run. On 384, `rush` collapsed at 140,000/s; every answer was right | no | [The large run](separate-machines.md#the-large-run) |
 | Operations | Upgrade, rollback, a new CA, a move and block repair under load | They pass the promise check | yes | [cluster-versions](cluster-versions.md), [block-repair](block-repair.md), [promise-check](promise-check.md) |
-| | 20,000 new simulator seeds | SEEDS | | [quorum-floor](quorum-floor.md) |
+| | 20,000 new simulator seeds | 19,999 passed after the last protocol change, and all 18,041 before it | no | [One stale read](bug-latest-plan-read-during-handover.md); [quorum-floor](quorum-floor.md#the-20000-seeds) |
 | | Container, Helm chart, dashboard and backup timer | Built; not run in a container engine | yes | |
 | Users' calls | A hub's 200 orders in 3 s | 1.4 s, or 2.5 s on cold nodes | yes | [hub-scheduling](hub-scheduling.md) |
 | | Zones, permits, incidents, Python and TypeScript | Built | yes | [zone-sync](zone-sync.md), [permits](permits.md), [python-client](python-client.md) |

@@ -1,0 +1,17 @@
+# A `latest` read by id can miss a plan during a layout's handover
+
+Reports: simulator seed 50018553 at fe9bcc785
+Status: open
+
+In one of 20,000 seeds, a `latest` read of a stored plan returned a position below a plan that had been acknowledged 0.7 s before the request.
+
+**Cause.** A layout change had handed over, and the successor had acknowledged the plan. The reading node lagged, and did not know yet that its generation had ended.
+Its read had a position above that end, so any other query would have waited, failed, and been repeated in the successor. `Query.StoredPlan` never waits: it returns an empty state with that position.
+`ReadService.readPlanState` then sends `Query.PlanById` with the position as a session, and without the mode `LATEST`. If a lagging replica of the successor answers it, the client can get 404 for an acknowledged plan, or miss its replacement.
+
+The seed shows the first query's position. The client's wrong answer is reasoned from the code, and was not observed. It concerns `GET /v1/plans/{id}`, its explanation, and their gRPC and command forms. A session that covers the plan prevents it. Clearances do not use `StoredPlan`.
+
+**Fix.** The second query must keep the mode. That costs a second round trip for a `latest` read of a plan that is not stored.
+The seed would still fail, because `QueryChecker` judges the position of the empty state, and the simulator has no `ReadService`. Making `StoredPlan` wait instead would delay reads of pending plans.
+
+**Test.** `bin/skyway simulate --first-seed 50018553 --seeds 1` at that commit. There is no scripted schedule yet.

@@ -1,7 +1,7 @@
 # A `latest` read by id can miss a plan during a layout's handover
 
 Reports: simulator seed 50018553 at fe9bcc785
-Status: open
+Status: fixed
 
 In one of 20,000 seeds, a `latest` read of a stored plan returned a position below a plan that had been acknowledged 0.7 s before the request.
 
@@ -11,7 +11,7 @@ Its read had a position above that end, so any other query would have waited, fa
 
 The seed shows the first query's position. The client's wrong answer is reasoned from the code, and was not observed. It concerns `GET /v1/plans/{id}`, its explanation, and their gRPC and command forms. A session that covers the plan prevents it. Clearances do not use `StoredPlan`.
 
-**Fix.** The second query must keep the mode. That costs a second round trip for a `latest` read of a plan that is not stored.
-The seed would still fail, because `QueryChecker` judges the position of the empty state, and the simulator has no `ReadService`. Making `StoredPlan` wait instead would delay reads of pending plans.
+**Fix.** The second query keeps the mode. That costs a second round trip for a `latest` read of a plan that is not stored.
+The seed still fails, because `QueryChecker` judges the position of the empty state, and the simulator has no `ReadService`. Making `StoredPlan` wait instead would delay reads of pending plans.
 
-**Test.** `bin/skyway simulate --first-seed 50018553 --seeds 1` at that commit. There is no scripted schedule yet.
+**Test.** `CurrentResponsesTest.keepsLatestConsistencyForPlanThatIsNotStored`. The seed replays with `bin/skyway simulate --first-seed 50018553 --seeds 1` at that commit. There is no scripted schedule yet.

@@ -183,8 +183,8 @@ public final class ReadService {
         .thenCompose(stored ->
             stored.value().decided() != null
                 ? CompletableFuture.completedFuture(stored)
-                : replica.runQuery(
-                    context, new Query.PlanById(id), ReadBound.ofSession(stored.through())))
+                // A successor layout may answer this query, so it repeats the mode LATEST.
+                : replica.runQuery(context.withSession(stored.through()), new Query.PlanById(id)))
         .thenApply(result -> {
           PlanState state = result.value();
           boolean mayChange =

@@ -13,8 +13,11 @@ import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.RuleEdit;
 import com.nightjar.skyway.model.Window;
+import com.nightjar.skyway.replica.Query;
+import com.nightjar.skyway.replica.ReadBound;
 import java.net.http.HttpClient;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -70,6 +73,24 @@ final class CurrentResponsesTest {
     var response = client.sendGet("/v1/plans/" + id).response();
     assertThat(response.statusCode()).isEqualTo(202);
     assertThat(response.body()).contains("\"session\":\"" + Positions.formatPosition(position));
+  }
+
+  @Test
+  void keepsLatestConsistencyForPlanThatIsNotStored() throws Exception {
+    PlanId id = PlanCodec.encodePlan(FLIGHT, TestServer.AIRSPACE).id();
+    List<ReadBound.Mode> modes = new CopyOnWriteArrayList<>();
+    server
+        .getReplica()
+        .interceptQueries((query, bound) -> {
+          if (query instanceof Query.PlanById) {
+            modes.add(bound.mode());
+          }
+        });
+
+    assertThat(client.sendGet("/v1/plans/" + id + "?consistency=latest").getStatus())
+        .isEqualTo(404);
+
+    assertThat(modes).containsOnly(ReadBound.Mode.LATEST);
   }
 
   @Test

@@ -23,7 +23,7 @@ Most capacity and latency targets were **not reached.** The last column names th
 | | p99 92, p99.9 105 | `local-rush` 93; 93; 96 and 101; 101; 106. `rush` 392; 96; 99 | no | [commit-path](commit-path.md) |
 | | 2.6 times better than Ratis | 259; 249; 256, which is 2.7 times `local-rush` | yes | [total-order-baseline](total-order-baseline.md) |
 | | One machine: 100,000/s at 110; two cores a node at 110 | 44,700/s answered. `local-rush` 100, `rush` 113 | no; in part | The machine's cores are full |
-| | Conflict workloads: 105 | The median second had 95 to 128 | in part | [replica-path](replica-path.md#workloads-with-conflicts) |
+| | Conflict workloads: 105 | The median second had 95 to 128. With retrying clients, `long-routes` collapses | in part | [conflict-workloads](conflict-workloads.md) |
 | | Twelve 4-core machines: 100,000/s at 150 | 23% unanswered; 60,000/s at 484. With 8 cores, 100,000/s at 1,079 | no | The replica's 18 µs |
 | Scale | 48 processes: 20,000/s at 110, and + 20 with a slow node | 137 to 199, and 180 to 260 with it. Two cold starts collapsed | no | The machine is full. [load-spreading](load-spreading.md) |
 | | Behind a load balancer: + 15 | + 13 | yes | |
@@ -31,10 +31,10 @@ Most capacity and latency targets were **not reached.** The last column names th
 | | 204, with kills: 250,000/s at 150 | `local-rush` 150,000/s at 209, not verified. `rush` collapsed at 150,000/s | no | [The national network's shard](bug-overloaded-shard-collapses.md) |
 | | 960, with kills: 500,000/s at 150 | Not run. On 384, `rush` collapsed at 140,000/s; every answer was right | no | [The large run](separate-machines.md#the-large-run) |
 | Operations | Upgrade, rollback, a new CA, a move and block repair under load | They pass the promise check | yes | [cluster-versions](cluster-versions.md), [block-repair](block-repair.md), [promise-check](promise-check.md) |
-| | 20,000 new simulator seeds | 19,999 passed after the last protocol change, and all 18,041 before it | no | [One stale read](bug-latest-plan-read-during-handover.md); [quorum-floor](quorum-floor.md#the-20000-seeds) |
-| | Container, Helm chart, dashboard and backup timer | Built; not run in a container engine | yes | |
-| Users' calls | A hub's 200 orders in 3 s | 1.4 s, or 2.5 s on cold nodes | yes | [hub-scheduling](hub-scheduling.md) |
+| | 20,000 new simulator seeds | 19,999 passed after the last protocol change, and all 18,041 before it. The failure is fixed in the API, which the simulator lacks | no | [One stale read](bug-latest-plan-read-during-handover.md); [quorum-floor](quorum-floor.md#the-20000-seeds) |
+| | Container, Helm chart, dashboard and backup timer | Built; no container or pod ran | yes | [online-addresses](online-addresses.md) |
+| Users' calls | A hub's 200 orders in 3 s | 1.4 s, or 2.5 s on cold nodes, with 331 exclusions | yes | [hub-scheduling](hub-scheduling.md) |
 | | Zones, permits, incidents, Python and TypeScript | Built | yes | [zone-sync](zone-sync.md), [permits](permits.md), [python-client](python-client.md) |
 | Project | CI in under 15 minutes | CITIME | | [ci-time](ci-time.md) |
-| | A manual of about 20,000 words | WORDS | yes | |
-| | A product about as large as 0.3.0's 113,808 lines | LINES | no | [removals](removals.md) |
+| | A manual of about 20,000 words | 20,500, from 26,000 | yes | |
+| | A product about as large as 0.3.0's 113,808 lines | 136,000; the growth is new function | no | [removals](removals.md) |

@@ -32,3 +32,7 @@ of a shard stopped before they stored its position, until the next layout change
 
 **The files of a stopped cluster.** Found by reading: the list in docs/maintenance.md lacked `start-position`. On three nodes, `backup --data-root` without these files kept the short range, and the next restore answered
 a lost plan's session with 200; with them it answered `history_lost`. The list now has the file. The command does not require it, because a cluster that an earlier release restored has none. No automated test covers the list.
+
+**A node that joined just after the founder.** `test_backup_inherits_the_lost_range_that_the_first_start_extended` once got 200 for a lost plan's session, 130 ms after the node began to serve. By its log, another node had founded the group a moment earlier,
+so this one had no position until its next poll. With one shard, nothing marked the extension as unknown. A node that runs for the first time and is no founder now answers `unavailable` for sessions from before its launch, until it has a position or its 20 s of polls have ended.
+`RestoredStartTest` covers that. The system test repeats its request after exactly that answer, and still fails on a 200.

@@ -43,6 +43,16 @@ def is_history_lost(response):
     return "history_lost" in str(response.body)
 
 
+def read_state(cluster, session):
+    """Repeats the request while the node says that it cannot judge session yet."""
+    deadline = time.monotonic() + 5
+    while True:
+        response = cluster.send_request("/v1/state", session=session)
+        if "whether a restore lost that position is unknown" not in str(response.body) or time.monotonic() > deadline:
+            return response
+        time.sleep(0.1)
+
+
 def test_restore_with_a_slow_clock_reports_a_lost_session():
     with Cluster(region_count=1) as cluster:
         create_backup(cluster)
@@ -69,7 +79,7 @@ def test_backup_inherits_the_lost_range_that_the_first_start_extended():
         )
         cluster.launch_nodes(late_name)
         cluster.wait_until_healthy()
-        assert is_history_lost(cluster.send_request("/v1/state", session=session))
+        assert is_history_lost(read_state(cluster, session))
         for name in cluster.names:
             print(name, cluster.require_answer("/v1/cluster", node=name)["lost_ranges"])
         create_backup(cluster, "second")

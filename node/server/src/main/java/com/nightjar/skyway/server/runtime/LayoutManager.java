@@ -107,7 +107,12 @@ final class LayoutManager {
             ProvisionalSuspensions::mergeSuspensions);
     StartedShards startedShards = new StartedShards(directory.root());
     RestoredStart restoredStart =
-        new RestoredStart(settings.cluster(), directory, settings.nodeName());
+        new RestoredStart(
+            settings.cluster().getLineage(),
+            settings.cluster().getOrigin().position(),
+            directory,
+            settings.nodeName(),
+            hasStartedBefore);
     storedHistory = new StoredHistory(directory, layouts.clusterId());
     versions = new VersionManager(settings, listener, failure);
     ClusterFence fence = new ClusterFence(settings, failure);

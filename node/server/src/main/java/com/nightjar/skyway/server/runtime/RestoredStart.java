@@ -3,7 +3,6 @@ package com.nightjar.skyway.server.runtime;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.replication.ReplicationStatus;
-import com.nightjar.skyway.server.cluster.ClusterDirectory;
 import com.nightjar.skyway.server.cluster.Lineage;
 import com.nightjar.skyway.server.cluster.NodeDirectory;
 import com.nightjar.skyway.server.cluster.StartPositions;
@@ -11,6 +10,7 @@ import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 
@@ -26,6 +26,7 @@ final class RestoredStart {
   private final String nodeName;
   private final Lineage restoredLineage;
   private final long originPosition;
+  private final boolean hasStartedBefore;
 
   /** For each peer, the lowest start position that was known before its latest answer. */
   private final Map<String, Long> answeredPositionsByNode = new ConcurrentHashMap<>();
@@ -38,22 +39,42 @@ final class RestoredStart {
   private volatile boolean hasOwnPosition;
   private volatile StartPositions positions = StartPositions.NONE;
   private StartPositions storedPositions;
-  private int remainingPollCount;
+  private final AtomicInteger remainingPollCount = new AtomicInteger();
 
-  RestoredStart(ClusterDirectory cluster, NodeDirectory directory, String nodeName)
+  /** The launch of a node that runs for the first time and is no founder, or else the origin. */
+  private volatile long lateLaunchPosition = Positions.ORIGIN;
+
+  RestoredStart(
+      Lineage restoredLineage,
+      long originPosition,
+      NodeDirectory directory,
+      String nodeName,
+      boolean hasStartedBefore)
       throws IOException {
     this.nodeName = nodeName;
     this.directory = directory;
-    restoredLineage = cluster.getLineage();
+    this.restoredLineage = restoredLineage;
+    this.hasStartedBefore = hasStartedBefore;
     lineage = restoredLineage;
-    originPosition = cluster.getOrigin().position();
-    remainingPollCount = lineage.lostRanges().isEmpty() ? 0 : POLL_COUNT;
+    this.originPosition = originPosition;
+    remainingPollCount.set(lineage.lostRanges().isEmpty() ? 0 : POLL_COUNT);
     storedPositions = directory.readStartPositions();
     addPositions(storedPositions);
   }
 
-  /** A shard in an unknown state may have started earlier, which makes the extension ambiguous. */
+  /**
+   * A shard in an unknown state may have started earlier, which makes the extension ambiguous. So
+   * is the time until this node's launch, while it polls for a founder's position.
+   */
   Lineage getLineage(BooleanSupplier isEveryShardKnown) {
+    if (remainingPollCount.get() > 0
+        && lateLaunchPosition > originPosition
+        && getPositions().findLowestPosition() == Positions.ORIGIN) {
+      return new Lineage(
+          restoredLineage.sessionKey(),
+          restoredLineage.lostRanges(),
+          restoredLineage.extendLoss(originPosition, lateLaunchPosition).lostRanges());
+    }
     return restoredLineage.lostRanges().isEmpty() || isEveryShardKnown.getAsBoolean()
         ? lineage
         : new Lineage(
@@ -113,28 +134,28 @@ final class RestoredStart {
   /** Adds this node's launch if it preceded the first start of the group with {@code status}. */
   void addOwnLaunch(IntSupplier ownShard, ReplicationStatus status) throws IOException {
     // Until a member votes, serviceMicros follows only its own clock.
-    if (status.recovery().isFounder()
-        && status.isVoting()
-        && !restoredLineage.lostRanges().isEmpty()
-        && !hasOwnPosition) {
-      long elapsedMicros = TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - beforeStartNanos);
-      addPositions(
-          StartPositions.createForShard(
-              ownShard.getAsInt(),
-              Positions.createPosition(status.serviceMicros() - elapsedMicros, 0)));
+    if (!status.isVoting() || restoredLineage.lostRanges().isEmpty() || hasOwnPosition) {
+      return;
+    }
+    long elapsedMicros = TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - beforeStartNanos);
+    long launchPosition = Positions.createPosition(status.serviceMicros() - elapsedMicros, 0);
+    if (status.recovery().isFounder()) {
+      addPositions(StartPositions.createForShard(ownShard.getAsInt(), launchPosition));
       // A restarted node is no founder, so the position must be durable before the first request.
       writeChangedPositions();
       hasOwnPosition = true;
+    } else if (!hasStartedBefore) {
+      lateLaunchPosition = launchPosition;
     }
   }
 
   /** Stores changed positions, and returns whether to ask the peers. One thread calls it. */
   boolean storePosition(boolean isVoting) throws IOException {
     writeChangedPositions();
-    if (isVoting && remainingPollCount > 0) {
-      remainingPollCount--;
+    if (isVoting && remainingPollCount.get() > 0) {
+      remainingPollCount.decrementAndGet();
     }
-    return remainingPollCount > 0;
+    return remainingPollCount.get() > 0;
   }
 
   private synchronized void writeChangedPositions() throws IOException {

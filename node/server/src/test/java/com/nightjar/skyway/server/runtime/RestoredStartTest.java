@@ -1,0 +1,92 @@
+package com.nightjar.skyway.server.runtime;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.replication.RecoveryStatus;
+import com.nightjar.skyway.replication.ReplicationStatus;
+import com.nightjar.skyway.server.cluster.ClusterOrigin.LostRange;
+import com.nightjar.skyway.server.cluster.Lineage;
+import com.nightjar.skyway.server.cluster.NodeDirectory;
+import com.nightjar.skyway.server.cluster.StartPositions;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A node that joins a restored group just after another node has founded it. */
+final class RestoredStartTest {
+  private static final long ORIGIN_POSITION = createPosition(100);
+  private static final long LOST_SESSION = createPosition(500);
+  private static final long LAUNCH_SECONDS = 1000;
+
+  @Test
+  void defersSessionBeforeItsLaunchUntilItKnowsTheStartPosition(@TempDir Path directory)
+      throws IOException {
+    RestoredStart start = joinGroup(directory, false);
+
+    assertThatThrownBy(() -> checkSession(start, LOST_SESSION))
+        .hasMessageContaining("whether a restore lost that position is unknown");
+    assertThatCode(() -> checkSession(start, createPosition(LAUNCH_SECONDS + 1)))
+        .doesNotThrowAnyException();
+
+    start.addPositions(StartPositions.createForShard(0, createPosition(600)));
+
+    assertThatThrownBy(() -> checkSession(start, LOST_SESSION))
+        .hasMessageContaining("restored from a backup");
+    assertThatCode(() -> checkSession(start, createPosition(700))).doesNotThrowAnyException();
+  }
+
+  @Test
+  void acceptsSessionOnceItsPollsHaveFoundNoStartPosition(@TempDir Path directory)
+      throws IOException {
+    RestoredStart start = joinGroup(directory, false);
+
+    boolean isPolling = true;
+    while (isPolling) {
+      isPolling = start.storePosition(true);
+    }
+
+    assertThatCode(() -> checkSession(start, LOST_SESSION)).doesNotThrowAnyException();
+  }
+
+  @Test
+  void defersNoSessionAfterRestart(@TempDir Path directory) throws IOException {
+    RestoredStart start = joinGroup(directory, true);
+
+    assertThatCode(() -> checkSession(start, LOST_SESSION)).doesNotThrowAnyException();
+  }
+
+  private static RestoredStart joinGroup(Path directory, boolean hasStartedBefore)
+      throws IOException {
+    Lineage lineage =
+        new Lineage(new UUID(0, 1), List.of(new LostRange(createPosition(50), ORIGIN_POSITION)));
+    RestoredStart start =
+        new RestoredStart(
+            lineage, ORIGIN_POSITION, new NodeDirectory(directory), "east-0", hasStartedBefore);
+    start.addOwnLaunch(
+        () -> 0,
+        new ReplicationStatus(
+            true,
+            true,
+            1,
+            "",
+            List.of(),
+            RecoveryStatus.UNKNOWN,
+            LAUNCH_SECONDS * 1_000_000,
+            0,
+            0));
+    return start;
+  }
+
+  private static void checkSession(RestoredStart start, long session) {
+    start.getLineage(() -> true).requireRetained("session", session);
+  }
+
+  private static long createPosition(long seconds) {
+    return Positions.createPosition(seconds * 1_000_000, 0);
+  }
+}

@@ -8,7 +8,7 @@ figures for Ratis and for isolation came from earlier releases.
 ## Method
 
 Twelve secure, unprivileged nodes, the emulator (MTU 1,500) and the outside generator shared a virtual machine with 32 cores of AMD EPYC. Each series had
-its own machine. Heaps were limited to 7 GiB, and the warm-up was the default. A load lasted 30 s, and latencies omit its first 10 s. CPU seconds are those of all nodes
+its own machine. Heaps were limited to 7 GiB, and the warm-up was the default. Unless stated, a load lasted 30 s, and latencies omit its first 10 s. CPU seconds are those of all nodes
 during the whole load. The histories were checked together after the last run: eight checks took 85 s in parallel, where each takes minutes alone.
 
 ## First series: `rush`, seed 7101, 4fc681029 against 9e396532
@@ -66,6 +66,27 @@ Each step adds to the previous one, and is one run. The default's two quiet runs
 Half of the gain is affinity, which lowered every kind of thread by 15 to 20%. A node that has its own machine gets that already, so it is a cost of sharing one host and no default can gain it.
 The other half costs 12 ms at the p99, and leaves one deciding thread at 0.55 of a core. The defaults therefore stay. Pinning 0.3.0 was not measured, so 308 against 562 is no fair ratio.
 
+## Third series: 60 s of `large-plans` and `local-rush`, seed 7106, 5fa053814
+
+The two workloads alternated on one build at 40,000/s. A load lasted 70 s, and latencies cover its last 60 s, or 2.23 million plans. No run had a refusal or an undecided plan.
+The three runs of `local-rush` passed the check; 95.3% of the first one's plans were admitted and 4.7% excluded. **The runs of `large-plans` are unchecked**, because the checker does not expand H3 parent cells.
+A script took their latencies from the histories. On `local-rush` it agrees with the checker within 0.1 ms.
+
+| workload | p50 | p99 | p99.9 | highest p99 of one second | CPU s in 70 s | stolen cores |
+|---|---|---|---|---|---|---|
+| `large-plans` | 81.9 | 97.3 | 109.8 | 110 | 1,218 | 0.12 |
+| `local-rush` | 81.6 | 97.2 | 160.3 | 186 | 1,183 | 0.07 |
+| `large-plans` | 81.1 | 94.6 | 105.4 | 111 | 1,095 | 0.01 |
+| `local-rush` | 81.0 | 95.9 | 113.2 | 144 | 1,077 | 0.02 |
+| `large-plans` | 81.9 | 98.6 | 121.5 | 128 | 1,166 | 0.25 |
+| `local-rush` | 80.7 | 93.4 | 101.9 | 102 | 1,045 | 0.01 |
+
+- One very large plan a second changed the p99 by 0%, −1% and +6%, so each pair meets the target of under 10%. The third pair's `large-plans` lost 4.6 cores to the host in one second.
+- Over 60 s, `local-rush` misses the p99 of 92 ms by 1 to 5, and meets the p99.9 of 105 in one run of three.
+- The seconds with 186 and 144 were in the last 5 s, at about 2.5 million stored plans. In both runs the disk's write time was highest in the last second. The cause was not traced.
+- The first run had a second with a p99 of 580 during the warm-up, which also had a collector pause of 93 ms.
+- A planned run of `rush` for 70 s was omitted for lack of time.
+
 ## Isolation
 
 Twelve regions were not run again. One run at af41030dd had three regions at 3,000/s on eight cores of a Xeon, which a test suite also used. The warm-up was limited to 25 s, the loops lasted 8 s,
@@ -85,8 +106,8 @@ The misses lie within the range of the quiet phases, so this run neither shows t
 
 ## Not measured
 
-- Both series precede 4a94597ff, which changed the API's event loops.
-- No load lasted 60 s. The [stalls of 0.5 s](large-plans.md#effect-on-the-rush) that began at about 2.5 million stored plans lie beyond these runs' 1.1 million.
+- The first two series precede 4a94597ff, which changed the API's event loops. The third precedes two fixes, of latest plan reads and of sessions after a restore.
+- `rush` and 0.3.0 were not run for 60 s. The [stalls of 0.5 s](large-plans.md#effect-on-the-rush) began at about 2.5 million stored plans, which the third series reached only in its last seconds.
 - The manual's figures for conflicts, links and single calls are those of earlier commits of this release, and were not repeated. [Heavy workloads](conflict-workloads.md) has later, unchecked runs of `large-plans`, `bookings` and `long-routes`.
 
 ## Figures removed from the manual

@@ -15,3 +15,5 @@ The seed shows the first query's position. The client's wrong answer is reasoned
 The seed still fails, because `QueryChecker` judges the position of the empty state, and the simulator has no `ReadService`. Making `StoredPlan` wait instead would delay reads of pending plans.
 
 **Test.** `CurrentResponsesTest.keepsLatestConsistencyForPlanThatIsNotStored`. The seed replays with `bin/skyway simulate --first-seed 50018553 --seeds 1` at that commit. There is no scripted schedule yet.
+
+**Retest.** An independent tester (a model) read the seven other reads of two steps, whose first query always waits. All 8,957 `latest` reads at other nodes succeeded through seven layout changes with paused nodes. That script was not run before the fix.

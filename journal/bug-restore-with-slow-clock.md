@@ -36,3 +36,5 @@ a lost plan's session with 200; with them it answered `history_lost`. The list n
 **A node that joined just after the founder.** `test_backup_inherits_the_lost_range_that_the_first_start_extended` once got 200 for a lost plan's session, 130 ms after the node began to serve. By its log, another node had founded the group a moment earlier,
 so this one had no position until its next poll. With one shard, nothing marked the extension as unknown. A node that runs for the first time and is no founder now answers `unavailable` for sessions from before its launch, until it has a position or its 20 s of polls have ended.
 `RestoredStartTest` covers that. The system test repeats its request after exactly that answer, and still fails on a 200.
+An independent tester (a model) made 98 staggered first starts, 31 of them with a kill. The lost session never got 200. The new answer occurred in 11 of the 67 without a kill, for at most 0.4 s.
+By reading, a node without the position still accepts a lost session after its restart, or after 20 s of polls. That was not reproduced, and is a known issue.

@@ -96,7 +96,7 @@ On the code of 0.3.0, each test of a fixed bug passed, and each test of an open 
 These rules and values of release 0.4.0 are too detailed for the [manual](../README.md#documentation).
 
 `.ci/run` installs its tools on Debian, and adds `.ci/lint` for the other languages, the system tests, and tests of the alerts, a fresh clone, the release archive
-and the upgrade from each release in `.ci/releases`. It caches those releases in `~/.cache/skyway-releases`, and then takes about 9 minutes on 32 cores. A second concurrent run needs its own checkout,
+and the upgrade from each release in `.ci/releases`. It caches those releases in `~/.cache/skyway-releases`, and then takes about 12 minutes on 32 cores. A second concurrent run needs its own checkout,
 and the first of 30 free ports in `SKYWAY_TEST_PORT`.
 
 `SKYWAY` selects another launcher, `BASE_PORT` the lowest port, and `KEEP_DIRECTORY=1` keeps logs and data.

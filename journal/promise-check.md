@@ -68,6 +68,17 @@ After the salvage's fix, 16 earlier runs of `salvage.py --adopt` passed: 10 adop
 **Not checked:** more than three regions, overload, power loss, wrong clocks, the default warm-up, gRPC under faults, `memory.py`, and clients that follow `Skyway-Steer`.
 One read of `/metrics` under load gave no value on two nodes, and one in the rehearsal. Its status was not recorded, so that is unexplained; the two nodes logged their repairs.
 
+### The repeat on f3960bec9
+
+The same runs and seeds were repeated once after [the fix of `latest` reads](bug-latest-plan-read-during-handover.md), while builds used the same cores. **No answer was wrong, and no plan was lost, but two checks of availability failed.** Neither is fixed, and neither run was repeated.
+
+| run | check | what happened |
+|---|---|---|
+| 502 | a minority answers reads without a session | With one region's outbound links blocked, ten of its reads waited until the links healed, for up to 5 s. Most then answered at one position, so they probably waited for one undecided plan that crosses shards. Occupancy reads, and the other shard's plans, were answered at once. The fix does not change such reads. |
+| 503 | every node acknowledges after a fault | An invalid amendment arrived during `finalize`, and got 503 "this refusal is not final" instead of its 400. |
+
+The other four recorded runs, both salvages and `regressions.py` passed, and all 67 planted errors were reported. `edges.py` passed 198 cases, and then stopped because `grpcurl` was not installed.
+
 ### Findings
 
 | Finding | Outcome |

@@ -35,6 +35,7 @@ Most capacity and latency targets were **not reached.** The last column names th
 | | Container, Helm chart, dashboard and backup timer | Built; no container or pod ran | yes | [online-addresses](online-addresses.md) |
 | Users' calls | A hub's 200 orders in 3 s | 1.4 s, or 2.5 s on cold nodes, with 331 exclusions | yes | [hub-scheduling](hub-scheduling.md) |
 | | Zones, permits, incidents, Python and TypeScript | Built | yes | [zone-sync](zone-sync.md), [permits](permits.md), [python-client](python-client.md) |
-| Project | CI in under 15 minutes | CITIME | | [ci-time](ci-time.md) |
+| Project | The last promise check passes | It passed on 3651b7da8. Its repeat had no wrong answer, but two checks of availability failed | in part | [promise-check](promise-check.md#the-repeat-on-f3960bec9) |
+| | CI in under 15 minutes | 11.5, from 40 | yes | [ci-time](ci-time.md) |
 | | A manual of about 20,000 words | 20,500, from 26,000 | yes | |
 | | A product about as large as 0.3.0's 113,808 lines | 136,000; the growth is new function | no | [removals](removals.md) |

@@ -91,6 +91,8 @@ On the code of 0.3.0, each test of a fixed bug passed, and each test of an open 
 
 `lab/promise-check` uses the harness's topology, proxies and airspace, but keeps its own asynchronous process control, because its recorder sends load during faults.
 
+Biome also walked the `target` directories, and once failed because Maven deleted them meanwhile. It now skips them.
+
 ## Details as built
 
 These rules and values of release 0.4.0 are too detailed for the [manual](../README.md#documentation).

@@ -48,8 +48,10 @@ def test_slow_node_steers_clients_and_hands_off_plans_until_it_is_fast_again():
             return sum(cluster.read_metrics(node)["skyway_submitted_plans_total"] for node in nodes)
 
         with slow_down_node(cluster):
-            assert poll_until(lambda: submit_flight(SIBLING) and count_remote_plans() > 0, 60)
-            shares = [share.split("=") for share in read_steering().split(",")]
+            # Handoff and steering have separate controllers, so either can start first.
+            header = poll_until(lambda: submit_flight(SIBLING) and count_remote_plans() > 0 and read_steering(), 60)
+            assert header
+            shares = [share.split("=") for share in header.split(",")]
             nodes = cluster.require_answer("/v1/cluster")["topology"]["nodes"]
             assert {nodes[int(index)]["name"] for index, _ in shares} <= {SIBLING, "region1-0", "region2-0"}
             assert 0 < sum(int(percent) for _, percent in shares) < 100

@@ -25,4 +25,4 @@ A reviewer (a model) who wrote none of them read these changes between fd3020e6 
 | `salvage.py`, at fe9bcc785 | `--adopt` may refuse a damaged store. | Equal: the run then restores without it. |
 | `check.py`, `check_changes.py`, `amendments.py`, until 9ec29fed, read by a second reviewer | A 503 for a flight that ends while it is sent; a 403 during a provisional suspension and 12 s after its end; a 400 for a diversion that arrives after the take-off | Each permits one more refusal, only in an interval that the record proves. None permits an admission. The 403 has a planted error. |
 
-`test_load_spreading.py` once failed because it read the steering header just after the first plan had moved to another region, and found none. Nothing orders the two, so it now waits for both within the same 60 s. Its assertions on the header are unchanged.
+`test_load_spreading.py` once failed because it read the steering header just after the first plan had moved to another region, and found none. Nothing orders the two, so it now waits for both within the same 60 s. Its assertions on the header are unchanged. A second reviewer found it as strict, and suspects a failover; either version can pass without a handoff.

@@ -48,7 +48,7 @@ def test_slow_node_steers_clients_and_hands_off_plans_until_it_is_fast_again():
             return sum(cluster.read_metrics(node)["skyway_submitted_plans_total"] for node in nodes)
 
         with slow_down_node(cluster):
-            # Handoff and steering have separate controllers, so either can start first.
+            # A failover during a pause can move a plan before the node steers any client.
             header = poll_until(lambda: submit_flight(SIBLING) and count_remote_plans() > 0 and read_steering(), 60)
             assert header
             shares = [share.split("=") for share in header.split(",")]

@@ -6,7 +6,7 @@
 
   <groupId>com.nightjar.skyway</groupId>
   <artifactId>skyway-parent</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <name>Skyway</name>
   <description>A replicated state machine that approves drone flight plans.</description>

@@ -14,7 +14,10 @@ public enum ClusterVersion {
   V4(4, RuleVersion.V2, 1, _ -> null),
 
   /** No rule changes for a plan without the new fields, so plans keep their rule version. */
-  V5(5, RuleVersion.V2, 1, ClusterVersion::findVersion5Field);
+  V5(5, RuleVersion.V2, 1, ClusterVersion::findVersion5Field),
+
+  /** The messages, files and plan fields that release 0.4.0 cannot read. */
+  V6(6, RuleVersion.V2, 1, _ -> null);
 
   private static final List<ClusterVersion> ALL = List.of(values());
 

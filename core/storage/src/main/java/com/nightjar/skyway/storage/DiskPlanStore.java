@@ -157,9 +157,8 @@ public final class DiskPlanStore implements PlanStore, Closeable {
       throws IOException {
     new StoreMarkers(directory).requireNoCorruption();
     Path indexDirectory = directory.resolve("index");
-    Path dataFile = directory.resolve(BlockWriter.DATA_FILE_NAME);
-    if (Files.exists(dataFile) && !Files.exists(indexDirectory.resolve("CURRENT"))) {
-      throw new CorruptDataException(directory, "it has plans but no index");
+    if (Files.exists(directory.resolve(BlockWriter.DATA_FILE_NAME))) {
+      requireCurrentDatabases(directory, identity);
     }
     PlanIndex index = new PlanIndex(indexDirectory, identity, /* isReadOnly= */ false);
     StubTable stubs = new StubTable(directory, /* isReadOnly= */ false);
@@ -186,6 +185,28 @@ public final class DiskPlanStore implements PlanStore, Closeable {
       stubs.close();
       index.close();
       throw exception;
+    }
+  }
+
+  /**
+   * Opening a store deletes the tables, runs and blocks that its databases do not list, so a
+   * read-only open first verifies that they have their last commits.
+   */
+  private static void requireCurrentDatabases(Path directory, StateIdentity identity)
+      throws IOException {
+    Path indexDirectory = directory.resolve("index");
+    if (!Files.exists(indexDirectory.resolve("CURRENT"))) {
+      throw new CorruptDataException(directory, "it has plans but no index");
+    }
+    IndexDatabase.loadNativeLibrary(indexDirectory);
+    try (PlanIndex index = new PlanIndex(indexDirectory, identity, /* isReadOnly= */ true);
+        StubTable stubs = new StubTable(directory, /* isReadOnly= */ true)) {
+      var _ = index.readCheckpoint();
+      long flushCount = index.readStubFlushCount();
+      // A crash can interrupt the creation of the stubs, which only a writable open completes.
+      if (flushCount > 0) {
+        stubs.openIfPresent(flushCount);
+      }
     }
   }
 

@@ -48,6 +48,9 @@ final class IndexDatabase implements AutoCloseable {
   /** Point lookups are rare, so they may probe the filters of this many files. */
   private static final int COMPACTION_FILE_COUNT = 16;
 
+  /** Each checkpoint appends to the manifest, and each open reads all of it. */
+  private static final long MAX_MANIFEST_BYTES = 1 << 20;
+
   interface TableWriter {
     void writeKeys(SstFileWriter table) throws RocksDBException;
   }
@@ -69,6 +72,7 @@ final class IndexDatabase implements AutoCloseable {
       DurableFiles.createDirectory(directory);
       loadNativeLibrary(directory);
     }
+    ManifestCheck.requireIntactManifest(directory);
     this.directory = directory;
     cache = new LRUCache(cacheBytes);
     filter = new BloomFilter(10);
@@ -224,7 +228,7 @@ final class IndexDatabase implements AutoCloseable {
   }
 
   /** Extracts the library under a fixed name, so that killed processes leave no pile of copies. */
-  private static void loadNativeLibrary(Path directory) throws IOException {
+  static void loadNativeLibrary(Path directory) throws IOException {
     NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
     RocksDB.loadLibrary();
     Files.deleteIfExists(
@@ -250,6 +254,7 @@ final class IndexDatabase implements AutoCloseable {
         .setLevel0SlowdownWritesTrigger(Integer.MAX_VALUE)
         .setLevel0StopWritesTrigger(Integer.MAX_VALUE)
         .setMaxBackgroundJobs(2)
+        .setMaxManifestFileSize(MAX_MANIFEST_BYTES)
         .setBytesPerSync(1 << 20)
         .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
         .setStatsDumpPeriodSec(0)

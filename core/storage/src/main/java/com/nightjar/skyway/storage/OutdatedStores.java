@@ -2,10 +2,8 @@ package com.nightjar.skyway.storage;
 
 import com.nightjar.skyway.model.Positions;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -38,12 +36,13 @@ public final class OutdatedStores {
             .sorted(Comparator.comparing(OutdatedStores::isMarked))
             .toList();
     if (!stores.isEmpty() && isMarked(stores.getLast())) {
-      DurableFiles.replaceFile(stateFile, Files.readAllBytes(stores.getLast().resolve(FILE_NAME)));
+      SmallFiles.writePosition(
+          stateFile, readPosition(stores.getLast().resolve(FILE_NAME), stateFile));
       Path target = moveStores(stores, directory.findUnusedPath(ORIGINALS_PREFIX));
       LoggerFactory.getLogger(OutdatedStores.class)
           .warn("The stores end inside the archive; moved them to {}", target);
     }
-    return Files.exists(stateFile) ? readPosition(stateFile) : Positions.ORIGIN;
+    return Files.exists(stateFile) ? readPosition(stateFile, stateFile) : Positions.ORIGIN;
   }
 
   /**
@@ -74,24 +73,16 @@ public final class OutdatedStores {
   }
 
   static void markStore(Path storeDirectory, long requiredPosition) throws IOException {
-    DurableFiles.replaceFile(storeDirectory.resolve(FILE_NAME), encodePosition(requiredPosition));
+    SmallFiles.writePosition(storeDirectory.resolve(FILE_NAME), requiredPosition);
   }
 
   private static boolean isMarked(Path storeDirectory) {
     return Files.exists(storeDirectory.resolve(FILE_NAME));
   }
 
-  private static byte[] encodePosition(long position) {
-    ByteBuffer buffer = ByteBuffer.allocate(Long.BYTES + Integer.BYTES).putLong(position);
-    return buffer.putInt(DurableFiles.computeChecksum(buffer, 0, Long.BYTES)).array();
-  }
-
-  private static long readPosition(Path file) throws IOException {
-    byte[] content = Files.readAllBytes(file);
-    long position = ByteBuffer.wrap(Arrays.copyOf(content, Long.BYTES)).getLong();
-    if (!Arrays.equals(content, encodePosition(position))) {
-      throw new CorruptDataException(file, "its checksum does not match");
-    }
-    return position;
+  /** The log is of no use without the position, so damage is reported for the whole state. */
+  private static long readPosition(Path file, Path stateFile) throws IOException {
+    return SmallFiles.readPosition(file)
+        .orElseThrow(() -> new CorruptDataException(stateFile, "checksum mismatch in " + file));
   }
 }

@@ -9,6 +9,7 @@ import com.nightjar.skyway.model.BinaryReader;
 import com.nightjar.skyway.model.BinaryWriter;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Replacement;
 import com.nightjar.skyway.model.StateSummary;
 import java.io.IOException;
@@ -78,22 +79,38 @@ final class PlanIndex implements AutoCloseable {
   private final StateIdentity identity;
   private final IndexDatabase database;
 
+  /**
+   * A lower bound of the checkpoint's position, outside the database, which cannot notice that the
+   * end of its manifest is missing.
+   */
+  private final Path committedFile;
+
   PlanIndex(Path directory, StateIdentity identity, boolean isReadOnly) throws IOException {
     this.directory = directory;
     this.identity = identity;
+    committedFile = directory.resolveSibling("committed-position");
     database =
         new IndexDatabase(directory, CACHE_BYTES, CompressionType.NO_COMPRESSION, isReadOnly);
   }
 
-  /** Raises {@link IOException} if the checkpoint has another identity. */
+  /**
+   * Raises {@link IOException} if the checkpoint has another identity, and {@link
+   * CorruptDataException} if a later one was committed.
+   */
   Checkpoint readCheckpoint() throws IOException {
-    byte[] value = database.findValue(CHECKPOINT_KEY);
-    if (value == null) {
-      return Checkpoint.EMPTY;
+    Checkpoint checkpoint = Checkpoint.EMPTY;
+    if (database.findValue(CHECKPOINT_KEY) instanceof byte[] value) {
+      BinaryReader reader = new BinaryReader(value);
+      checkpoint = Checkpoint.readFrom(reader);
+      identity.requireMatch(directory, reader.hasRemaining() ? reader.readString() : null);
     }
-    BinaryReader reader = new BinaryReader(value);
-    Checkpoint checkpoint = Checkpoint.readFrom(reader);
-    identity.requireMatch(directory, reader.hasRemaining() ? reader.readString() : null);
+    long committedPosition = SmallFiles.readPosition(committedFile).orElse(Positions.ORIGIN);
+    if (checkpoint.through() < committedPosition) {
+      throw new CorruptDataException(
+          directory,
+          "its checkpoint is at position %d, but position %d was committed"
+              .formatted(checkpoint.through(), committedPosition));
+    }
     return checkpoint;
   }
 
@@ -371,6 +388,7 @@ final class PlanIndex implements AutoCloseable {
       }
       table.put(TERMS_COMPLETE_KEY, new byte[1]);
     });
+    SmallFiles.writePosition(committedFile, checkpoint.through());
   }
 
   /** See {@link IndexDatabase#cancelCompactions}. */

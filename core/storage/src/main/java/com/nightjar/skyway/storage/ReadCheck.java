@@ -14,6 +14,10 @@ final class ReadCheck {
   private static final int ATTEMPT_COUNT = 3;
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
+  interface Reader<T> {
+    T readFrom(InputStream input) throws IOException;
+  }
+
   private ReadCheck() {}
 
   /** Raises {@link CorruptDataException} for a file that opens, but whose reads keep failing. */
@@ -26,11 +30,17 @@ final class ReadCheck {
   }
 
   private static void requireReadableFile(Path file) throws IOException {
+    var _ = readWithRetries(file, input -> input.transferTo(OutputStream.nullOutputStream()));
+  }
+
+  /**
+   * Raises {@link CorruptDataException} if {@code file} opens, but {@code reader} keeps failing.
+   */
+  static <T> T readWithRetries(Path file, Reader<T> reader) throws IOException {
     for (int attempt = 1; ; attempt++) {
       InputStream input = Files.newInputStream(file);
       try (input) {
-        input.transferTo(OutputStream.nullOutputStream());
-        return;
+        return reader.readFrom(input);
       } catch (IOException error) {
         if (attempt == ATTEMPT_COUNT) {
           throw new CorruptDataException(

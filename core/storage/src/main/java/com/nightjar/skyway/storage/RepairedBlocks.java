@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.function.LongPredicate;
@@ -23,26 +22,17 @@ final class RepairedBlocks {
 
   /** Returns null if the substitute is missing or damaged. */
   @Nullable PlanBlock findBlock(BlockDescriptor descriptor) throws IOException {
-    ByteBuffer content;
-    try {
-      content = ByteBuffer.wrap(Files.readAllBytes(getFile(descriptor)));
-    } catch (NoSuchFileException _) {
-      return null;
-    }
-    int byteCount = content.limit() - Integer.BYTES;
-    return byteCount > 0
-            && content.getInt(byteCount) == DurableFiles.computeChecksum(content, 0, byteCount)
-        ? new PlanBlock(content.array(), 0, byteCount)
+    return SmallFiles.readChecked(getFile(descriptor)) instanceof byte[] content
+        ? new PlanBlock(content, 0, content.length)
         : null;
   }
 
   /** The substitute is durable on return. */
   synchronized void writeBlock(BlockDescriptor descriptor, PlanBlock block) throws IOException {
-    ByteBuffer content = ByteBuffer.allocate(block.getByteCount() + Integer.BYTES);
+    ByteBuffer content = ByteBuffer.allocate(block.getByteCount());
     block.writeTo(content);
-    content.putInt(DurableFiles.computeChecksum(content, 0, block.getByteCount()));
     DurableFiles.createDirectory(directory);
-    DurableFiles.replaceFile(getFile(descriptor), content.array());
+    SmallFiles.writeChecked(getFile(descriptor), content.array());
   }
 
   /** Deletes the substitutes of the blocks whose last position {@code isRemoved} accepts. */

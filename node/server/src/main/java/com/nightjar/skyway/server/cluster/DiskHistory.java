@@ -2,12 +2,9 @@ package com.nightjar.skyway.server.cluster;
 
 import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.membership.Layout;
-import com.nightjar.skyway.storage.DurableFiles;
+import com.nightjar.skyway.storage.SmallFiles;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
@@ -32,9 +29,7 @@ public final class DiskHistory {
   public DiskHistory(NodeDirectory directory) throws IOException {
     this.directory = directory;
     file = directory.root().resolve("disk-history");
-    byte[] bytes = Files.exists(file) ? Files.readAllBytes(file) : new byte[0];
-    byte[] json = Arrays.copyOf(bytes, Math.max(0, bytes.length - Integer.BYTES));
-    if (json.length > 0 && Arrays.equals(bytes, appendChecksum(json))) {
+    if (SmallFiles.readChecked(file) instanceof byte[] json) {
       content = ResponseJson.parseResponse(json, Content.class);
     }
   }
@@ -64,14 +59,7 @@ public final class DiskHistory {
   }
 
   private void writeContent(Content newContent) throws IOException {
-    DurableFiles.replaceFile(file, appendChecksum(ResponseJson.formatResponse(newContent)));
+    SmallFiles.writeChecked(file, ResponseJson.formatResponse(newContent));
     content = newContent;
-  }
-
-  private static byte[] appendChecksum(byte[] json) {
-    return ByteBuffer.allocate(json.length + Integer.BYTES)
-        .put(json)
-        .putInt(DurableFiles.computeChecksum(json))
-        .array();
   }
 }

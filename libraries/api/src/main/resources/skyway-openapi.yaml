@@ -1222,7 +1222,7 @@ components:
         zones: {description: "A JSON file of zones in a format of `skyway import`, or the text of any such file."}
         zones_base64: {type: string, description: "In place of zones, any such file. With gzip it may extract to 4 MiB."}
         dry_run: {type: boolean}
-        max_cancellations: {type: integer, minimum: 0, description: "Absent means 10, or a quarter of the file's zones if that is more."}
+        max_cancellations: {type: integer, minimum: 0, description: "Absent means 10, or a quarter of the file's zones if that is more. A file without zones needs it."}
         ground_elevation_m: {type: number}
         ground_variation_m: {type: number}
         ignore_attributes: {type: array, items: {type: string}}

@@ -5,13 +5,11 @@ import com.nightjar.skyway.api.ZoneSync;
 import com.nightjar.skyway.api.ZoneSyncAnswer;
 import com.nightjar.skyway.cli.ConnectionOptions;
 import com.nightjar.skyway.client.SkywayClient;
-import com.nightjar.skyway.importer.Importer;
+import com.nightjar.skyway.importer.ZoneImporter;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.RequestException;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
@@ -29,7 +27,7 @@ import picocli.CommandLine.Parameters;
     exitCodeListHeading = "Exit codes:%n",
     exitCodeList = {
       "0:the closures equal the zones",
-      "1:failed, or a zone is invalid and nothing was reopened",
+      "1:failed, or a file or zone is invalid and nothing was reopened",
       "4:a plan is pending or unknown; repeat the command"
     })
 final class ZoneSyncCommand implements Callable<Integer> {
@@ -60,24 +58,22 @@ final class ZoneSyncCommand implements Callable<Integer> {
       names = "--max-cancellations",
       paramLabel = "N",
       description =
-          "Files that lack more zones count as truncated. Default: 10, or a quarter of their own zones if that is more.")
+          "Files that lack more zones count as truncated. Default: 10, or a quarter of their own zones if that is more. Files without any zone need this option.")
   private @Nullable Integer maxCancellationCount;
 
   @Mixin private ZoneFileOptions zoneOptions;
   @Mixin private ConnectionOptions connection;
   @Mixin private Output output;
 
-  private int zoneErrorCount;
-
   @Override
   public Integer call() throws IOException {
     try (SkywayClient client = connection.openClient()) {
-      List<Plan> zones = new ArrayList<>();
-      for (Path file : files) {
-        zones.addAll(importZones(file, client));
-      }
+      ZoneImporter importer =
+          new ZoneImporter(
+              client.getAirspace(), zoneOptions.createOptions(), client.readServiceTime());
+      List<Plan> zones = importZones(importer);
       ZoneSync sync = client.prepareZoneSync(operator, source, zones);
-      String defect = sync.findDefect(zoneErrorCount, maxCancellationCount);
+      String defect = sync.findDefect(importer.countZoneErrors(), maxCancellationCount);
       if (isDryRun) {
         sync.listChanges().forEach(change -> printChange(change, null));
       } else if (defect == null) {
@@ -94,15 +90,13 @@ final class ZoneSyncCommand implements Callable<Integer> {
     }
   }
 
-  private List<Plan> importZones(Path file, SkywayClient client) throws IOException {
-    Importer importer =
-        new Importer(client.getAirspace(), zoneOptions.createOptions(), client.readServiceTime());
-    try (InputStream input = InputFiles.openFile(file)) {
-      return importer.importZones(input, operator);
-    } catch (RequestException error) {
-      throw new RequestException(error.getCode(), file + ": " + error.getMessage());
+  private List<Plan> importZones(ZoneImporter importer) {
+    for (Path file : files) {
+      importer.readFile(file.toString(), () -> InputFiles.openFile(file));
+    }
+    try {
+      return importer.createPlans(operator, /* allowsNoZones= */ maxCancellationCount != null);
     } finally {
-      zoneErrorCount += importer.countZoneErrors();
       importer.listWarnings().forEach(output::printWarning);
     }
   }

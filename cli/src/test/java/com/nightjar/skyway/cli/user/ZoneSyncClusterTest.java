@@ -13,9 +13,8 @@ import com.nightjar.skyway.api.ZoneSyncAnswer;
 import com.nightjar.skyway.cli.CommandResult;
 import com.nightjar.skyway.client.Feed;
 import com.nightjar.skyway.client.SkywayClient;
-import com.nightjar.skyway.importer.AreaRole;
 import com.nightjar.skyway.importer.ImportOptions;
-import com.nightjar.skyway.importer.Importer;
+import com.nightjar.skyway.importer.ZoneImporter;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.ErrorCode;
@@ -139,7 +138,8 @@ class ZoneSyncClusterTest extends AbstractFlightClusterTest {
       String operator, String first, String second, int readCount, int applyCount)
       throws IOException {
     SkywayClient client = clients.getClient(operator);
-    List<Plan> secondZones = importZones(client, operator, formatZones(second));
+    List<Plan> secondZones =
+        importZones(client, operator, formatZones(second), client.readServiceTime());
     AtomicReference<ZoneSync> secondRun = new AtomicReference<>();
     AtomicInteger stepCount = new AtomicInteger();
     Set<Integer> openIndexes = new ConcurrentSkipListSet<>();
@@ -190,6 +190,35 @@ class ZoneSyncClusterTest extends AbstractFlightClusterTest {
     assertThat(listClosedIndexes("defects")).hasSize(14).startsWith(0, 1).endsWith(12, 20);
     runSync("defects", formatFile(zones[0]), _ -> {}, "--source=ch", "--max-cancellations=12");
     assertThat(listClosedIndexes("defects")).containsExactly(20);
+  }
+
+  @Test
+  void invalidFileKeepsNoOtherZoneOpenAndReopensNothing() throws IOException {
+    runSync("files", formatZones("a0"));
+
+    CommandResult result =
+        runSync("files", "", _ -> {}, "--source=ch", cluster.writeFile(formatZones("b1")));
+
+    assertThat(result.exitCode()).as("%s", result).isOne();
+    assertThat(listClosedIndexes("files")).containsExactly(0, 1);
+  }
+
+  @Test
+  void fileWithoutZonesReopensTheLastOnesWithinAStatedLimit() throws IOException {
+    runSync("last", formatZones("a0 b1"));
+    assertThat(
+            runSync("last", formatFile(), _ -> {}, "--source=ch", "--max-cancellations=1")
+                .exitCode())
+        .isOne();
+    assertThat(
+            listActions(
+                runSync("last", formatFile(), _ -> {}, "--source=ch", "--max-cancellations=2")))
+        .containsExactlyInAnyOrder("cancel a", "cancel b");
+
+    runSync("last", formatZones("c2"));
+    assertThat(listActions(postSync("last", formatFile() + ", \"max_cancellations\": 1")))
+        .containsExactly("cancel c");
+    assertThat(listClosedIndexes("last")).isEmpty();
   }
 
   @Test
@@ -260,16 +289,11 @@ class ZoneSyncClusterTest extends AbstractFlightClusterTest {
           {"day": ["ANY"], "startTime": "01:00:00Z", "endTime": "23:00:00Z"}]}], "name"
         """
             .formatted(now.plus(Duration.ofDays(7)).minusSeconds(300));
-    byte[] file =
-        formatFile(formatZone("a", 0), formatZone("b", 1).replace("\"name\"", schedule))
-            .getBytes(StandardCharsets.UTF_8);
+    String file = formatFile(formatZone("a", 0), formatZone("b", 1).replace("\"name\"", schedule));
     List<ZoneSync.Change> saved = new ArrayList<>();
 
     for (Instant time : List.of(now.minusSeconds(600), now.minusSeconds(480), now)) {
-      ImportOptions options = new ImportOptions(null, null, null, null, null, AreaRole.CLOSURE);
-      List<Plan> zones =
-          new Importer(client.getAirspace(), options, time)
-              .importZones(new ByteArrayInputStream(file), "earlier");
+      List<Plan> zones = importZones(client, "earlier", file, time);
       client.prepareZoneSync("earlier", "ch", zones).applyChanges((change, _) -> saved.add(change));
     }
 
@@ -376,11 +400,14 @@ class ZoneSyncClusterTest extends AbstractFlightClusterTest {
         .toList();
   }
 
-  private static List<Plan> importZones(SkywayClient client, String operator, String file)
-      throws IOException {
-    ImportOptions options = new ImportOptions(null, null, null, null, null, AreaRole.CLOSURE);
-    return new Importer(client.getAirspace(), options, client.readServiceTime())
-        .importZones(new ByteArrayInputStream(file.getBytes(StandardCharsets.UTF_8)), operator);
+  private static List<Plan> importZones(
+      SkywayClient client, String operator, String file, Instant time) {
+    ZoneImporter importer =
+        new ZoneImporter(
+            client.getAirspace(), ImportOptions.createForZones(null, null, Set.of()), time);
+    importer.readFile(
+        "zones", () -> new ByteArrayInputStream(file.getBytes(StandardCharsets.UTF_8)));
+    return importer.createPlans(operator, /* allowsNoZones= */ false);
   }
 
   /** Each word of {@code zones} is a name of one letter and an index. */

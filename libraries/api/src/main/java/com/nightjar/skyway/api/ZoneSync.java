@@ -173,7 +173,7 @@ public final class ZoneSync {
    */
   public @Nullable String findDefect(int zoneErrorCount, @Nullable Integer maxCancellationCount) {
     if (zoneErrorCount > 0) {
-      return "%d zone(s), volume(s) or page(s) are NOT CLOSED".formatted(zoneErrorCount);
+      return "%d zone(s), volume(s), page(s) or file(s) are NOT CLOSED".formatted(zoneErrorCount);
     }
     long cancellationCount = sourceZones.stream().filter(Zone::isRemoved).count();
     int limit =

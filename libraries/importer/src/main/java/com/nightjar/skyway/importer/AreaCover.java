@@ -89,7 +89,13 @@ final class AreaCover {
                 .formatted(area.name(), start, end == null ? " on" : " to " + end));
         continue;
       }
-      long layerMask = layers.convertClosureVolume(area.name(), volume);
+      long layerMask;
+      try {
+        layerMask = layers.convertClosureVolume(area.name(), volume);
+      } catch (RequestException error) {
+        context.rejectZone(area.name(), error);
+        continue;
+      }
       if (layerMask == 0) {
         continue;
       }

@@ -3,6 +3,7 @@ package com.nightjar.skyway.importer;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.nightjar.skyway.model.RequestException;
@@ -256,7 +257,22 @@ final class FeatureReader {
     if (root.hasField("type")) {
       return new GeoJsonReader(context).readFeatures(root);
     }
+    if (isEmptyZoneList(root)) {
+      return List.of();
+    }
     throw RequestException.createInvalid(
         "the JSON is not GeoJSON, a QGroundControl plan, ASTM F3548 Volume4D, ED-269 or ED-318");
+  }
+
+  /** ED-269 and F3548 are recognized by their geometries, which a file without zones lacks. */
+  private static boolean isEmptyZoneList(JsonField root) {
+    JsonNode zones =
+        root.node().isArray()
+            ? root.node()
+            : root.getFirstField("features", "UASZoneList", "constraints").node();
+    return zones.isArray()
+        && zones.isEmpty()
+        && root.findObjectsWithField(List.of("geometry", "coordinates", "error", "errors"))
+            .isEmpty();
   }
 }

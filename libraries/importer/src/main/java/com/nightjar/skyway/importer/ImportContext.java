@@ -84,6 +84,11 @@ record ImportContext(
     addWarning("\"%.128s\" is NOT CLOSED: %s".formatted(name, error.getMessage()));
   }
 
+  void rejectFile(String name, RequestException error) {
+    zoneErrors.add(error);
+    addWarning("the zones of %s are NOT CLOSED: %s".formatted(name, error.getMessage()));
+  }
+
   static RequestException prefixError(String name, RequestException error) {
     return new RequestException(
         error.getCode(), "\"%.128s\": %s".formatted(name, error.getMessage()));

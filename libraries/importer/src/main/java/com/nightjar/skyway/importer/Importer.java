@@ -2,6 +2,7 @@ package com.nightjar.skyway.importer;
 
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanValidator;
@@ -35,8 +36,12 @@ public final class Importer {
 
   /** {@code now} is the time from which the 30-day horizon is measured. */
   public Importer(Airspace airspace, ImportOptions options, Instant now) {
+    this(new ImportContext(airspace, options, CellCover.MAX_CELL_COUNT), now);
+  }
+
+  Importer(ImportContext context, Instant now) {
     this.now = now;
-    context = new ImportContext(airspace, options, CellCover.MAX_CELL_COUNT);
+    this.context = context;
     cellCover = context.createCellCover();
     layers = new LayerConverter(context);
   }
@@ -48,38 +53,23 @@ public final class Importer {
    */
   public List<Plan> importPlans(InputStream input, String operator, @Nullable String reference)
       throws IOException {
-    List<Plan> plans =
-        convertFeatures(FeatureReader.readFeatures(input, context), operator, reference);
-    requireContent(plans);
-    return plans;
-  }
-
-  /**
-   * Like {@link #importPlans}, but the file's zones may all have ended or lie above the airspace.
-   */
-  public List<Plan> importZones(InputStream input, String operator) throws IOException {
-    return importZones(input, operator, FeatureReader.MAX_FILE_BYTES);
-  }
-
-  /** Does the same with a lower limit on the size of the extracted file. */
-  public List<Plan> importZones(InputStream input, String operator, int maxFileBytes)
-      throws IOException {
-    List<Feature> features = FeatureReader.readFeatures(input, context, maxFileBytes);
-    requireContent(features);
-    return convertFeatures(features, operator, null);
-  }
-
-  private void requireContent(List<?> content) {
-    if (content.isEmpty()) {
+    List<Feature> features = FeatureReader.readFeatures(input, context);
+    List<Plan> plans = convertFeatures(features, features, operator, reference);
+    if (plans.isEmpty()) {
       requireValidZones();
       throw RequestException.createInvalid(
           "the file has no flight and no zone in force, so there is no plan");
     }
+    return plans;
   }
 
-  private List<Plan> convertFeatures(
-      List<Feature> features, String operator, @Nullable String reference) {
-    layers.limitGroundToOneSite(features);
+  /** {@code siteFeatures} are all those, of any file, that share the ground elevation. */
+  List<Plan> convertFeatures(
+      List<Feature> features,
+      List<Feature> siteFeatures,
+      String operator,
+      @Nullable String reference) {
+    layers.limitGroundToOneSite(siteFeatures);
     List<Plan> plans = new ArrayList<>();
     PlanLabels labels = new PlanLabels(context, reference);
     // A line that is no valid flight may be meant as a zone, and must not keep the others open.
@@ -88,12 +78,17 @@ public final class Importer {
             && features.stream().anyMatch(Feature::isClosure);
     for (Feature feature : features) {
       try {
-        context.readFeature(
-            feature.name(),
-            mayLinesBeZones && feature instanceof Feature.Route,
-            () -> plans.addAll(labels.labelPlans(feature, convertFeature(feature, operator))));
+        List<Plan> featurePlans = labels.labelPlans(feature, convertFeature(feature, operator));
+        featurePlans.forEach(this::validatePlan);
+        plans.addAll(featurePlans);
       } catch (RequestException error) {
-        throw ImportContext.prefixError(feature.name(), error);
+        // The limits on cells are those of the whole file.
+        if (feature.isClosure()
+            ? error.getCode() == ErrorCode.LIMIT_EXCEEDED
+            : !(mayLinesBeZones && feature instanceof Feature.Route)) {
+          throw ImportContext.prefixError(feature.name(), error);
+        }
+        context.rejectZone(feature.name(), error);
       }
       if (plans.size() > MAX_PLAN_COUNT) {
         throw RequestException.createLimitExceeded(
@@ -109,7 +104,6 @@ public final class Importer {
     if (!context.markers().isEmpty()) {
       rejectUncoveredMarkers(features);
     }
-    plans.forEach(this::validatePlan);
     if (!context.zoneErrors().isEmpty()) {
       context.addWarning(
           "%d zone(s) or volume(s) are NOT CLOSED; correct them and import them again"

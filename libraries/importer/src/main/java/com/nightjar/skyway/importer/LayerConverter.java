@@ -3,7 +3,10 @@ package com.nightjar.skyway.importer;
 import com.nightjar.skyway.model.AirspaceConfig;
 import com.nightjar.skyway.model.RequestException;
 import com.uber.h3core.util.LatLng;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.locationtech.jts.geom.Envelope;
 
@@ -18,9 +21,14 @@ final class LayerConverter {
   /** One ground elevation is taken to hold for zones that lie within this distance. */
   private static final double MAX_SITE_METERS = 2000;
 
+  /** Mean sea level lies within this distance of the WGS84 ellipsoid. */
+  private static final double MAX_GEOID_HEIGHT_METERS = 110;
+
   private final ImportContext context;
   private final AirspaceConfig config;
-  private Height.@Nullable Reference groundReference;
+
+  /** The references of the heights that the stated ground elevation converts. */
+  private final Set<Height.Reference> groundReferences = EnumSet.noneOf(Height.Reference.class);
 
   /** How far the ground under a closure may lie from the stated elevation. */
   private double groundVariationMeters;
@@ -32,37 +40,57 @@ final class LayerConverter {
 
   /** Takes the ground under the closures of {@code features} as unknown if they exceed one site. */
   void limitGroundToOneSite(List<Feature> features) {
+    List<Volume> volumes =
+        features.stream()
+            .flatMap(feature ->
+                feature instanceof Feature.Area area && area.isClosure()
+                    ? area.volumes().stream()
+                    : Stream.empty())
+            .toList();
     if (context.options().groundVariationMeters() instanceof Double statedMeters) {
       if (!features.isEmpty() && features.stream().noneMatch(Feature::isClosure)) {
         throw RequestException.createInvalid(
             "--ground-variation-m applies only to closures; add a flight's relief to --vertical-margin-m");
       }
       groundVariationMeters = statedMeters;
+    }
+    if (context.options().groundElevationMeters() == null) {
       return;
     }
-    // The stated elevation may be that of any place in any zone.
-    Envelope extent = new Envelope();
-    double radiusMeters = 0;
-    boolean hasAbsoluteHeight = false;
-    for (Feature feature : features) {
-      if (feature instanceof Feature.Area area && area.isClosure()) {
-        for (Volume volume : area.volumes()) {
-          extent.expandToInclude(volume.shape().geometry().getEnvelopeInternal());
-          radiusMeters = Math.max(radiusMeters, volume.shape().marginMeters());
-          hasAbsoluteHeight |= isAbsolute(volume.lower()) || isAbsolute(volume.upper());
-        }
-      }
-    }
-    if (hasAbsoluteHeight
-        && context.options().groundElevationMeters() != null
-        && Shape.measureMeters(
-                new LatLng(extent.getMinY(), extent.getMinX()),
-                new LatLng(extent.getMaxY(), extent.getMaxX()))
-            > MAX_SITE_METERS - 2 * radiusMeters) {
+    List<Height> absoluteHeights =
+        volumes.stream()
+            .flatMap(volume -> Stream.of(volume.lower(), volume.upper()))
+            .filter(LayerConverter::isAbsolute)
+            .toList();
+    absoluteHeights.stream()
+        .filter(height -> !isUnbounded(height))
+        .forEach(height -> groundReferences.add(height.reference()));
+    if (context.options().groundVariationMeters() == null
+        && !absoluteHeights.isEmpty()
+        && exceedsOneSite(volumes)) {
       groundVariationMeters = MAX_TERRAIN_METERS;
       context.addWarning(
           "the zones extend too far for one ground elevation, so those with heights above sea level or the ellipsoid close all layers; --ground-variation-m closes less");
+    } else if (groundReferences.size() > 1) {
+      groundVariationMeters += MAX_GEOID_HEIGHT_METERS;
+      context.addWarning(
+          "the zones have heights above both sea level and the ellipsoid, so those limits are extended by %.0f m"
+              .formatted(MAX_GEOID_HEIGHT_METERS));
     }
+  }
+
+  /** The stated elevation may be that of any location in any volume. */
+  private static boolean exceedsOneSite(List<Volume> volumes) {
+    Envelope extent = new Envelope();
+    double radiusMeters = 0;
+    for (Volume volume : volumes) {
+      extent.expandToInclude(volume.shape().geometry().getEnvelopeInternal());
+      radiusMeters = Math.max(radiusMeters, volume.shape().marginMeters());
+    }
+    return Shape.measureMeters(
+            new LatLng(extent.getMinY(), extent.getMinX()),
+            new LatLng(extent.getMaxY(), extent.getMaxX()))
+        > MAX_SITE_METERS - 2 * radiusMeters;
   }
 
   double getCeilingMeters() {
@@ -75,6 +103,7 @@ final class LayerConverter {
     double meters;
     if (height != null) {
       meters = convertToGround(height);
+      requireOneReference();
       requireAboveGround(meters);
       if (altitudeMeters != null && height.meters() != 0) {
         context.addWarning("--altitude-m does not apply to routes that have their own heights");
@@ -95,6 +124,8 @@ final class LayerConverter {
   long convertFlightVolume(Volume volume) {
     double lowerMeters = convertLowerLimit(volume.lower());
     double upperMeters = convertUpperLimit(volume.upper());
+    requireOneReference();
+    requireOrderedLimits(volume);
     if (context.options().altitudeMeters() instanceof Double altitudeMeters) {
       if (volume.upper() != null) {
         throw RequestException.createInvalid(
@@ -117,20 +148,15 @@ final class LayerConverter {
     return getFlightLayerMask(lowerMeters, upperMeters);
   }
 
-  /**
-   * Returns the layers that a volume of zone {@code name} closes, and reports it if it has none.
-   */
+  /** Returns the layers that a volume of zone {@code name} closes, or 0 above the ceiling. */
   long convertClosureVolume(String name, Volume volume) {
+    requireOrderedLimits(volume);
     double lowerMeters = convertLowerLimit(volume.lower());
     double upperMeters = convertUpperLimit(volume.upper());
-    // No ground puts reversed limits of one reference in order.
-    if (upperMeters >= lowerMeters || isAbsolute(volume.lower()) != isAbsolute(volume.upper())) {
-      lowerMeters -= isAbsolute(volume.lower()) ? groundVariationMeters : 0;
-      upperMeters += isAbsolute(volume.upper()) ? groundVariationMeters : 0;
-    }
+    lowerMeters -= isAbsolute(volume.lower()) ? groundVariationMeters : 0;
+    upperMeters += isAbsolute(volume.upper()) ? groundVariationMeters : 0;
     if (upperMeters < Math.max(lowerMeters, -MAX_DEPTH_METERS)) {
-      context.rejectZone(name, createEmptyError(Math.max(0, lowerMeters), upperMeters));
-      return 0;
+      throw createEmptyError(Math.max(0, lowerMeters), upperMeters);
     }
     if (lowerMeters >= getCeilingMeters()) {
       context.addWarning(
@@ -156,9 +182,34 @@ final class LayerConverter {
   }
 
   private double convertUpperLimit(@Nullable Height upper) {
-    return upper == null || upper.meters() >= MAX_TERRAIN_METERS + getCeilingMeters()
-        ? Double.POSITIVE_INFINITY
-        : convertToGround(upper);
+    return upper == null || isUnbounded(upper) ? Double.POSITIVE_INFINITY : convertToGround(upper);
+  }
+
+  private boolean isUnbounded(Height height) {
+    return height.meters() >= MAX_TERRAIN_METERS + getCeilingMeters();
+  }
+
+  /** No ground elevation puts these limits in order. A negative one may mean "unlimited". */
+  private static void requireOrderedLimits(Volume volume) {
+    if (volume.upper() instanceof Height upper) {
+      double lowerMeters =
+          volume.lower() instanceof Height lower && lower.reference() == upper.reference()
+              ? lower.meters()
+              : isAbsolute(upper) ? Double.NEGATIVE_INFINITY : 0;
+      if (upper.meters() < lowerMeters) {
+        throw RequestException.createInvalid(
+            "a volume's upper limit is %.1f m above %s, expected at least its lower limit of %.1f m",
+            upper.meters(), upper.reference().getDescription(), lowerMeters);
+      }
+    }
+  }
+
+  private void requireOneReference() {
+    if (groundReferences.size() > 1) {
+      throw RequestException.createInvalid(
+          "the file has heights above both %s and %s, which one --ground-elevation-m cannot convert; split the file",
+          Height.Reference.SEA_LEVEL.getDescription(), Height.Reference.ELLIPSOID.getDescription());
+    }
   }
 
   private static RequestException createEmptyError(double lowerMeters, double upperMeters) {
@@ -188,12 +239,7 @@ final class LayerConverter {
           "a height is %.1f m above %s; pass --ground-elevation-m, the height of the ground above %s",
           height.meters(), reference.getDescription(), reference.getDescription());
     }
-    if (groundReference != null && groundReference != reference) {
-      throw RequestException.createInvalid(
-          "the file has heights above both %s and %s, which one --ground-elevation-m cannot convert; split the file",
-          groundReference.getDescription(), reference.getDescription());
-    }
-    groundReference = reference;
+    groundReferences.add(reference);
     context.addWarning(
         "the ground is taken as level, %s m above %s"
             .formatted(groundMeters, reference.getDescription()));

@@ -10,26 +10,32 @@ final class PageCheck {
   /** In lower case and without separators, as are the other names. */
   private static final Pattern CONTINUATION_NAME =
       Pattern.compile(
-          "exceededtransferlimit|(is)?truncated|hasmore\\w*|continuation(token)?|(odata|has)?next(page|records)?(link|ur[li]|href|token|cursor|offset|marker)?");
+          "exceededtransferlimit|(is)?truncated|hasmore\\w*|continuation(token)?|(odata|has)?(next|prev|previous)(page|records)?(link|ur[li]|href|token|cursor|offset|marker)?");
 
   private static final Pattern ITEM_COUNT_NAME =
       Pattern.compile(
           "(number)?matched|number(returned|offeatures)|nhits|(odata|feature|record)?count|recordstotal|total(count|elements|entries|features|hits|items|records|results|rows)?");
 
   private static final Pattern PAGE_COUNT_NAME =
-      Pattern.compile("(total|num|numberof)pages|lastpage|pagecount");
+      Pattern.compile("(total|num|numberof)pages|lastpage|pagecount|(current)?page(no|number)?");
+
+  private static final Pattern OFFSET_NAME = Pattern.compile("(result)?offset|skip|startindex");
+
+  private static final Pattern PAGE_SIZE_NAME =
+      Pattern.compile("limit|pagesize|(items)?perpage|max(features|results|recordcount)");
 
   private static final List<String> ITEM_FIELDS = List.of("geometry", "volumes", "extents");
 
   private final ImportContext context;
   private final int itemCount;
+  private boolean isReported;
 
   private PageCheck(ImportContext context, int itemCount) {
     this.context = context;
     this.itemCount = itemCount;
   }
 
-  /** Reports each attribute outside the zones of {@code root} that announces further zones. */
+  /** Reports the first attribute outside the zones of {@code root} that announces further zones. */
   static void rejectMissingPages(JsonField root, ImportContext context) {
     int itemCount =
         Math.max(
@@ -47,10 +53,11 @@ final class PageCheck {
     }
     for (String name : value.listFieldNames()) {
       JsonField field = value.getField(name);
-      if (context.options().ignoredAttributes().contains(name)) {
+      if (isReported || context.options().ignoredAttributes().contains(name)) {
         continue;
       }
       if (announcesFurtherItems(name.toLowerCase(Locale.ROOT).replaceAll("[^a-z]", ""), field)) {
+        isReported = true;
         context.rejectZone(
             "the rest of the download",
             RequestException.createInvalid(
@@ -63,7 +70,9 @@ final class PageCheck {
   }
 
   private boolean announcesFurtherItems(String name, JsonField field) {
-    if (name.equals("links") && field.node().findValuesAsText("rel").contains("next")) {
+    if (name.equals("links")
+        && field.node().findValuesAsText("rel").stream()
+            .anyMatch(List.of("next", "prev", "previous")::contains)) {
       return true;
     }
     if (CONTINUATION_NAME.matcher(name).matches()) {
@@ -73,8 +82,9 @@ final class PageCheck {
     }
     double count = field.node().asDouble();
     return count == Math.rint(count)
-        && (PAGE_COUNT_NAME.matcher(name).matches()
-            ? count > 1
-            : ITEM_COUNT_NAME.matcher(name).matches() && count > itemCount);
+        && ((PAGE_COUNT_NAME.matcher(name).matches() && count > 1)
+            || (OFFSET_NAME.matcher(name).matches() && count > 1)
+            || (ITEM_COUNT_NAME.matcher(name).matches() && count > itemCount)
+            || (PAGE_SIZE_NAME.matcher(name).matches() && count > 0 && count == itemCount));
   }
 }

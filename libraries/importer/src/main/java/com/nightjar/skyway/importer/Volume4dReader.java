@@ -20,6 +20,8 @@ final class Volume4dReader {
   private static final Pattern INTENT_PATH =
       Pattern.compile("(?i)(intent|(intents|intent_?references|intent_?list|flights)\\[\\d+])$");
 
+  private static final Pattern CONSTRAINT_ELEMENT_PATH = Pattern.compile("\\bconstraints\\[\\d+]$");
+
   private static final AllowList VOLUME_4D_FIELDS =
       AllowList.parseNames("volume time_start time_end");
   private static final AllowList VOLUME_3D_FIELDS =
@@ -42,12 +44,30 @@ final class Volume4dReader {
     List<JsonField> owners = root.findObjectsWithField(VOLUME_LISTS);
     List<Feature.Area> areas =
         owners.isEmpty() ? readUnnamedLists(root) : readNamedLists(root, owners);
+    rejectMissingDetails(root);
     List<JsonField> lines =
         root.findObjectsWithField(GEOMETRY_NAMES).stream().filter(Volume4dReader::isLine).toList();
     if (!lines.isEmpty()) {
       requireCoveredLines(lines, areas);
     }
     return List.copyOf(areas);
+  }
+
+  /** Reports each constraint or operational intent in {@code value} that has no volumes. */
+  private void rejectMissingDetails(JsonField value) {
+    if (VOLUME_LISTS.stream().anyMatch(value::hasField)) {
+      return;
+    }
+    if (value.getField("reference").node().isObject()
+        || CONSTRAINT_ELEMENT_PATH.matcher(value.path()).find()) {
+      if (value.findObjectsWithField(VOLUME_LISTS).isEmpty() && findVolumes(value).isEmpty()) {
+        Optional<Feature.Area> _ = readArea(value, List.of());
+      }
+    } else if (value.node().isArray()) {
+      value.listElements().forEach(this::rejectMissingDetails);
+    } else {
+      value.listFieldNames().forEach(name -> rejectMissingDetails(value.getField(name)));
+    }
   }
 
   private List<Feature.Area> readNamedLists(JsonField root, List<JsonField> owners) {

@@ -98,9 +98,6 @@ class ZoneImportTest {
             "\"upperVerticalReference\": \"AGL\"", "\"upperVerticalReference\": \"AMSL\"");
     assertThatThrownBy(() -> fixture.importText(zone))
         .hasMessageContainingAll("stadium", "--ground-elevation-m");
-    fixture.groundMeters = 0.0;
-    assertThatThrownBy(() -> fixture.importText(zone.replace("\"AGL\"", "\"WGS84\"")))
-        .hasMessageContaining("both");
   }
 
   @Test

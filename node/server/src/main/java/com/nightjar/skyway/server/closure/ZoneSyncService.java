@@ -7,7 +7,7 @@ import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.api.ZoneSync;
 import com.nightjar.skyway.api.ZoneSyncAnswer;
 import com.nightjar.skyway.importer.ImportOptions;
-import com.nightjar.skyway.importer.Importer;
+import com.nightjar.skyway.importer.ZoneImporter;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Closures;
 import com.nightjar.skyway.model.Constraint;
@@ -24,7 +24,6 @@ import com.nightjar.skyway.server.request.Failures;
 import com.nightjar.skyway.server.request.ReplicaCalls;
 import com.nightjar.skyway.server.request.RequestContext;
 import java.io.ByteArrayInputStream;
-import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -116,16 +115,11 @@ public final class ZoneSyncService {
               request.groundElevationMeters(),
               request.groundVariationMeters(),
               request.ignoredAttributes());
-      Importer importer = new Importer(getAirspace(), options, readServiceTime());
-      List<Plan> zones;
-      try {
-        zones =
-            importer.importZones(
-                new ByteArrayInputStream(request.file()), request.operator(), MAX_FILE_BYTES);
-      } catch (IOException error) {
-        throw RequestException.createInvalid(
-            "zones is unreadable: %.200s", String.valueOf(error.getMessage()));
-      }
+      ZoneImporter importer = new ZoneImporter(getAirspace(), options, readServiceTime());
+      importer.readFile("zones", () -> new ByteArrayInputStream(request.file()), MAX_FILE_BYTES);
+      List<Plan> zones =
+          importer.createPlans(
+              request.operator(), /* allowsNoZones= */ request.maxCancellationCount() != null);
       ZoneSync sync = new ZoneSync(this, request.operator(), request.source(), zones);
       String defect = sync.findDefect(importer.countZoneErrors(), request.maxCancellationCount());
       List<ZoneSyncAnswer.Entry> changes = new ArrayList<>();

@@ -97,3 +97,23 @@ def test_nodes_that_start_together_repair_each_other() -> None:
 
         assert cluster.poll_until_healthy(timeout_seconds=45), cluster.read_health()
         check_plans(cluster, history)
+
+
+def test_node_replaces_its_damaged_layout_files() -> None:
+    with Cluster(region_count=1) as cluster:
+        verdict = cluster.submit_plan(create_indexed_flight("flight", 0))
+        cluster.start_layout_change([0, 1, 2]).wait_for_result()
+        cluster.wait_until_healthy()
+        name = cluster.names[-1]
+        cluster.terminate_nodes(name)
+        files = [
+            *cluster.get_data_directory(name).rglob("layout.json"),
+            *cluster.get_node_cluster_directory(name).glob(f"*/{name}/*/layout.json"),
+        ]
+        assert len(files) == 3
+        for file in files:
+            flip_bit(file, 0.5)
+
+        cluster.start_nodes(name)
+
+        assert cluster.submit_plan(create_indexed_flight("flight", 0), node=name)["position"] == verdict["position"]

@@ -130,10 +130,11 @@ final class NodeCommand implements Callable<Integer> {
     if (flushIntervalMicros != null) {
       UsageException.requireRange("--flush-interval-us", flushIntervalMicros, 500, 20_000);
     }
-    ClusterDirectory cluster =
-        new NodeLayoutCopy(ClusterDirectory.open(clusterDirectory), nodeName).mergeIntoCluster();
     NodeDirectory directory = new NodeDirectory(dataDirectory);
-    ClusterLayouts layouts = directory.readLayouts(cluster);
+    ClusterDirectory cluster =
+        new NodeLayoutCopy(ClusterDirectory.open(clusterDirectory), nodeName)
+            .mergeForStart(directory);
+    ClusterLayouts layouts = directory.readSurvivingLayouts(cluster);
     layouts.requireNodeLayouts(nodeName);
     Topology topology = layouts.current().topology();
     // No client waits for a node that a layout change adds.

@@ -51,6 +51,7 @@ final class LostLogTest {
       if (isUpgrade) {
         // Formats 1 and 2 lack the file.
         Files.delete(file);
+        Files.deleteIfExists(file.resolveSibling("started-shards.checked"));
       }
       cluster.nodes.startNode("r0-1");
       if (isOtherShardDown) {

@@ -107,7 +107,8 @@ final class IdentityFile {
           .warn("{} in {} is damaged; writing it again", FILE_NAME, root);
       if (Files.exists(fingerprintsFile)) {
         format1Fingerprints =
-            parseFingerprints(Files.readString(fingerprintsFile, StandardCharsets.ISO_8859_1));
+            parseFingerprints(
+                new String(SmallFiles.readContent(fingerprintsFile), StandardCharsets.ISO_8859_1));
       }
       writeIdentity();
       return;
@@ -152,13 +153,18 @@ final class IdentityFile {
 
   /** Returns null if the file is damaged. */
   private static @Nullable Properties readIdentity(Path root) throws IOException {
-    byte[] content = Files.readAllBytes(root.resolve(FILE_NAME));
+    byte[] content = SmallFiles.readContent(root.resolve(FILE_NAME));
     Properties properties = new Properties();
     try {
       properties.load(new StringReader(new String(content, StandardCharsets.UTF_8)));
       int version = Integer.parseInt(properties.getProperty("format_version", ""));
       if (version > FORMAT_VERSION) {
-        return properties;
+        // A newer format may have another checksum, but not that of this version.
+        Properties asCurrent = (Properties) properties.clone();
+        asCurrent.setProperty("format_version", Integer.toString(FORMAT_VERSION));
+        return computeChecksum(asCurrent).equals(properties.getProperty(CHECKSUM_KEY))
+            ? null
+            : properties;
       }
       var _ = UUID.fromString(properties.getProperty("cluster_id", ""));
       var _ = Long.parseLong(properties.getProperty(RESTORED_POSITION_KEY, "0"));

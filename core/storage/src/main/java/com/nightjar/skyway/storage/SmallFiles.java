@@ -3,7 +3,6 @@ package com.nightjar.skyway.storage;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -33,7 +32,7 @@ public final class SmallFiles {
 
   /** Returns what {@link #writeChecked} wrote, or null if the file is missing or damaged. */
   public static byte @Nullable [] readChecked(Path file) throws IOException {
-    byte[] bytes = Files.notExists(file) ? new byte[0] : readContent(file);
+    byte[] bytes = readContent(file);
     byte[] content = Arrays.copyOf(bytes, Math.max(0, bytes.length - Integer.BYTES));
     return content.length > 0 && Arrays.equals(bytes, appendChecksum(content)) ? content : null;
   }

@@ -44,9 +44,8 @@ record StoreMarkers(Path directory) {
   /** Returns the recorded reason, or an empty string. */
   String readDivergence() throws IOException {
     Path file = directory.resolve(DIVERGENCE_FILE_NAME);
-    return Files.exists(file)
-        ? new String(Files.readAllBytes(file), StandardCharsets.UTF_8).strip()
-        : "";
+    String reason = new String(SmallFiles.readContent(file), StandardCharsets.UTF_8).strip();
+    return reason.isEmpty() && Files.exists(file) ? "diverged: " + file + " is damaged" : reason;
   }
 
   private void writeMarker(String fileName, String text) throws IOException {

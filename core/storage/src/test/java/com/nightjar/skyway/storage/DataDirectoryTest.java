@@ -1,5 +1,6 @@
 package com.nightjar.skyway.storage;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -110,6 +111,10 @@ class DataDirectoryTest {
       try (DiskPlanStore store = directory.openStore(1, _ -> {})) {
         assertThat(store.getDivergence()).isEqualTo("diverged: test");
       }
+      Files.writeString(directory.getStoreDirectory(1).resolve("diverged.txt"), "");
+      try (DiskPlanStore store = directory.openStore(1, _ -> {})) {
+        assertThat(store.getDivergence()).startsWith("diverged");
+      }
     }
   }
 
@@ -138,6 +143,21 @@ class DataDirectoryTest {
     DataDirectory.open(root, IDENTITY).close();
 
     assertThat(DataDirectory.findNodeName(root)).isEqualTo(IDENTITY.nodeName());
+  }
+
+  @Test
+  void opensWithAnyFlippedBitInIdentity() throws IOException {
+    Path file = root.resolve("identity.properties");
+    byte[] content = Files.readAllBytes(file);
+    for (int bit = 0; bit < content.length * Byte.SIZE; bit++) {
+      byte[] damaged = content.clone();
+      damaged[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+      Files.write(file, damaged);
+      DataDirectory.requireOwner(root, IDENTITY.clusterId(), IDENTITY.nodeName());
+    }
+    Files.writeString(file, new String(content, UTF_8).replace("version=4", "version=5"));
+    DataDirectory.open(root, IDENTITY).close();
+    assertThat(file).content().contains("format_version=4");
   }
 
   @Test

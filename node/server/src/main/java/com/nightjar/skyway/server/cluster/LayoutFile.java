@@ -1,11 +1,10 @@
 package com.nightjar.skyway.server.cluster;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.membership.ClusterLayouts;
-import com.nightjar.skyway.model.MalformedDataException;
 import com.nightjar.skyway.storage.DurableFiles;
+import com.nightjar.skyway.storage.SmallFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,19 +25,20 @@ final class LayoutFile {
     return Files.exists(directory.resolve(FILE_NAME));
   }
 
+  static boolean isDamaged(Path directory) throws IOException {
+    return existsIn(directory) && findLayouts(directory.resolve(FILE_NAME)) == null;
+  }
+
   /** Reads the file in {@code directory}, and refuses it unless it is of {@code clusterId}. */
   static Optional<ClusterLayouts> readLayouts(Path directory, UUID clusterId) throws IOException {
     Path file = directory.resolve(FILE_NAME);
     if (!Files.exists(file)) {
       return Optional.empty();
     }
-    ClusterLayouts layouts;
-    try {
-      layouts = parseLayouts(Files.readAllBytes(file));
-    } catch (JsonProcessingException | MalformedDataException error) {
+    ClusterLayouts layouts = findLayouts(file);
+    if (layouts == null) {
       throw new IOException(
-          file + " is damaged or was edited; replace it with that of any node's data directory",
-          error);
+          file + " is damaged or was edited; replace it with that of any node's data directory");
     }
     if (!layouts.clusterId().equals(clusterId)) {
       throw new IOException(
@@ -56,11 +56,18 @@ final class LayoutFile {
         ResponseJson.formatResponse(new Document(computeChecksum(json), json)));
   }
 
-  private static ClusterLayouts parseLayouts(byte[] content) throws IOException {
-    Document document = ResponseJson.parseResponse(content, Document.class);
+  /** Returns null if {@code file} is damaged. */
+  private static @Nullable ClusterLayouts findLayouts(Path file) throws IOException {
+    byte[] content = SmallFiles.readContent(file);
+    Document document;
+    try {
+      document = ResponseJson.MAPPER.readValue(content, Document.class);
+    } catch (IOException _) {
+      return null;
+    }
     JsonNode json = document.layouts();
     if (json == null || computeChecksum(json) != document.checksum()) {
-      throw new MalformedDataException("the checksum does not match");
+      return null;
     }
     return ResponseJson.parseResponse(ResponseJson.formatResponse(json), ClusterLayouts.class);
   }

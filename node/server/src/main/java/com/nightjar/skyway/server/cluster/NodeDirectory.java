@@ -7,6 +7,7 @@ import com.nightjar.skyway.model.ClusterVersion;
 import com.nightjar.skyway.storage.DataDirectory;
 import com.nightjar.skyway.storage.Directories;
 import com.nightjar.skyway.storage.DurableFiles;
+import com.nightjar.skyway.storage.SmallFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -25,6 +26,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
 
 /**
  * A node's {@code --data} directory. It is itself the {@link DataDirectory} of generation 0, and
@@ -50,15 +52,53 @@ public record NodeDirectory(Path root) {
     Optional<ClusterLayouts> stored = LayoutFile.readLayouts(root, known.clusterId());
     if (stored.isEmpty() && !listGenerationPaths().isEmpty()) {
       // The node could otherwise start a deleted generation again, and delete the current one.
-      throw new IOException(
-          "data directory %s has lost its layout.json; copy that of another node or of the cluster directory"
-              .formatted(root));
+      throw createLossError();
     }
     ClusterLayouts merged =
         stored.map(layouts -> cluster.applyAddresses(layouts.mergeLayouts(known))).orElse(known);
     requireNoMissedRollback(merged);
     requireKnownGenerations(merged);
     return merged;
+  }
+
+  /** Returns whether {@code layout.json} is damaged, or missing beside a later generation. */
+  public boolean hasLostLayouts() throws IOException {
+    return LayoutFile.existsIn(root)
+        ? LayoutFile.isDamaged(root)
+        : !listGenerationPaths().isEmpty();
+  }
+
+  /**
+   * Returns {@link #readLayouts}, unless the directory {@link #hasLostLayouts}. The result may then
+   * be outdated, and no replica may start before {@link #replaceLostLayouts}.
+   */
+  public ClusterLayouts readSurvivingLayouts(ClusterDirectory cluster) throws IOException {
+    if (!hasLostLayouts()) {
+      return readLayouts(cluster);
+    }
+    VersionState _ = readVersionState(cluster);
+    ClusterLayouts known = cluster.getLayouts();
+    return cluster.applyAddresses(
+        listRecordedLayouts(known.clusterId(), _ -> {}).stream()
+            .reduce(known, ClusterLayouts::mergeLayouts));
+  }
+
+  /** Stores what the other files and the peers know, if that accounts for all data here. */
+  public void replaceLostLayouts(ClusterLayouts layouts) throws IOException {
+    // Only the lost file showed whether this directory took part in a rollback.
+    if (!layouts.hasChanged() || layouts.rollbackCount() > 0) {
+      throw createLossError();
+    }
+    requireKnownGenerations(layouts);
+    LayoutFile.writeLayouts(root, layouts);
+    LoggerFactory.getLogger(NodeDirectory.class)
+        .warn("layout.json in {} was damaged or missing; wrote it again", root);
+  }
+
+  private IOException createLossError() {
+    return new IOException(
+        "data directory %s has lost its layout.json; copy that of another node or of the cluster directory"
+            .formatted(root));
   }
 
   /** Returns the recorded cluster version, and refuses a directory that needs a later release. */
@@ -116,8 +156,7 @@ public record NodeDirectory(Path root) {
   }
 
   public StartPositions readStartPositions() throws IOException {
-    Path file = root.resolve(START_POSITION_FILE_NAME);
-    byte[] content = Files.exists(file) ? Files.readAllBytes(file) : new byte[0];
+    byte[] content = SmallFiles.readContent(root.resolve(START_POSITION_FILE_NAME));
     StartPositions positions =
         new StartPositions(
             IntStream.range(0, content.length / START_POSITION_BYTES)

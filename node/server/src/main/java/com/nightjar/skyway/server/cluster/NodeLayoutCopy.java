@@ -18,6 +18,13 @@ public record NodeLayoutCopy(ClusterDirectory cluster, String nodeName) {
         .orElse(cluster);
   }
 
+  /** Like {@link #mergeIntoCluster}, but skips a damaged copy that {@code data} will replace. */
+  public ClusterDirectory mergeForStart(NodeDirectory data) throws IOException {
+    return LayoutFile.isDamaged(getDirectory()) && LayoutFile.existsIn(data.root())
+        ? cluster
+        : mergeIntoCluster();
+  }
+
   public void writeLayouts(ClusterLayouts layouts) throws IOException {
     LayoutFile.writeLayouts(getDirectory(), layouts);
   }

@@ -2,9 +2,9 @@ package com.nightjar.skyway.server.cluster;
 
 import com.nightjar.skyway.membership.VersionState;
 import com.nightjar.skyway.storage.DurableFiles;
+import com.nightjar.skyway.storage.SmallFiles;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -23,7 +23,7 @@ final class VersionFile {
   /** Returns nothing for a missing or damaged file, which the peers then replace. */
   static Optional<VersionState> readState(Path directory) throws IOException {
     Path file = directory.resolve(FILE_NAME);
-    String text = Files.exists(file) ? Files.readString(file, StandardCharsets.ISO_8859_1) : "";
+    String text = new String(SmallFiles.readContent(file), StandardCharsets.ISO_8859_1);
     return Optional.of(FIELDS.matcher(text))
         .filter(Matcher::lookingAt)
         .map(fields ->

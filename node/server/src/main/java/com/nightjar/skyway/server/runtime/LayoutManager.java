@@ -96,7 +96,8 @@ final class LayoutManager {
     layoutCopy = new NodeLayoutCopy(settings.cluster(), settings.nodeName());
     DataDirectory.requireOwner(
         directory.root(), settings.cluster().getClusterId(), settings.nodeName());
-    layouts = directory.readLayouts(settings.cluster());
+    boolean hasLostLayouts = directory.hasLostLayouts();
+    layouts = directory.readSurvivingLayouts(settings.cluster());
     moves = new MoveRegistry(settings, layouts, failure);
     layouts = moves.applyMoves(layouts);
     suspensions =
@@ -134,8 +135,14 @@ final class LayoutManager {
     // After a move, the peers thus fence the earlier process before this one takes an incarnation.
     if (!directory.isInitialized()
         || moves.isOwnMoveNew()
+        || moves.wasDamaged()
+        || suspensions.wasDamaged()
+        || hasLostLayouts
         || versions.getState().active() < ClusterVersion.OLDEST.getNumber()) {
       layouts = moves.applyMoves(discoverLayouts());
+    }
+    if (hasLostLayouts) {
+      directory.replaceLostLayouts(layouts);
     }
     moves.requireUnmoved();
     fence.requireNoSuccessor();

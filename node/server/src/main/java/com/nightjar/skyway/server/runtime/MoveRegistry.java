@@ -46,6 +46,11 @@ final class MoveRegistry {
     return moves.getValue();
   }
 
+  /** See {@link GossipedValue#wasDamaged}. */
+  boolean wasDamaged() {
+    return moves.wasDamaged();
+  }
+
   /** Returns whether this is the first start of the data directory at the node's new addresses. */
   boolean isOwnMoveNew() {
     return isOwnMoveNew;

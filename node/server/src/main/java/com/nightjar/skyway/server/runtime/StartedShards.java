@@ -1,12 +1,14 @@
 package com.nightjar.skyway.server.runtime;
 
 import com.nightjar.skyway.storage.DurableFiles;
+import com.nightjar.skyway.storage.SmallFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,14 +17,25 @@ import org.jspecify.annotations.Nullable;
  */
 final class StartedShards {
   private final Path file;
+
+  /** The shards without a checksum, as release 0.4.0 reads and writes them. */
+  private final Path uncheckedFile;
+
   private final BitSet shards;
 
   /** Null while the file is missing. */
   private byte @Nullable [] storedContent;
 
   StartedShards(Path dataDirectory) throws IOException {
-    file = dataDirectory.resolve("started-shards");
-    storedContent = Files.exists(file) ? Files.readAllBytes(file) : null;
+    file = dataDirectory.resolve("started-shards.checked");
+    uncheckedFile = dataDirectory.resolve("started-shards");
+    if (Files.exists(file)) {
+      // The peers replace a damaged file.
+      storedContent = Objects.requireNonNullElse(SmallFiles.readChecked(file), new byte[0]);
+    } else if (Files.exists(uncheckedFile)) {
+      storedContent = SmallFiles.readContent(uncheckedFile);
+      SmallFiles.writeChecked(file, storedContent);
+    }
     shards = storedContent == null ? new BitSet() : BitSet.valueOf(storedContent);
   }
 
@@ -48,7 +61,8 @@ final class StartedShards {
       content = shards.toByteArray();
     }
     if (!Arrays.equals(content, storedContent)) {
-      DurableFiles.replaceFile(file, content);
+      DurableFiles.replaceFile(uncheckedFile, content);
+      SmallFiles.writeChecked(file, content);
       storedContent = content;
     }
   }

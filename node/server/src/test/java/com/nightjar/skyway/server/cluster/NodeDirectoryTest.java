@@ -18,6 +18,8 @@ import java.util.Set;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class NodeDirectoryTest {
   @Test
@@ -40,6 +42,35 @@ final class NodeDirectoryTest {
       directory.writeLayouts(layouts);
       assertThat(directory.readLayouts(cluster).createSummary()).isEqualTo(layouts.createSummary());
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacesLostLayoutFileOnlyByLayoutsThatKnowItsData(boolean isDeleted, @TempDir Path root)
+      throws Exception {
+    ClusterDirectory cluster = createCluster(root);
+    ClusterLayouts outdated = addSuccessor(cluster.getLayouts()).completeChange();
+    ClusterLayouts latest = addSuccessor(outdated);
+    NodeDirectory directory = new NodeDirectory(root.resolve("data"));
+    for (Layout layout : latest.listLayouts()) {
+      Files.createDirectories(directory.getGenerationPath(layout));
+    }
+    directory.writeDataLayouts(outdated);
+    if (!isDeleted) {
+      directory.writeLayouts(latest);
+      Path file = directory.root().resolve("layout.json");
+      Files.writeString(file, Files.readString(file).replace("east", "eest"));
+    }
+
+    assertThat(directory.hasLostLayouts()).isTrue();
+    assertThat(directory.readSurvivingLayouts(cluster).createSummary())
+        .isEqualTo(outdated.createSummary());
+    assertThatThrownBy(() -> directory.replaceLostLayouts(cluster.getLayouts()))
+        .hasMessageContaining("has lost its layout.json");
+    assertThatThrownBy(() -> directory.replaceLostLayouts(outdated))
+        .hasMessageContaining("is newer than");
+    directory.replaceLostLayouts(latest);
+    assertThat(directory.readLayouts(cluster).createSummary()).isEqualTo(latest.createSummary());
   }
 
   /** With the later layouts, the node would delete the lost generation like a predecessor. */

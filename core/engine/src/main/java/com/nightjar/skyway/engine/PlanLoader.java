@@ -43,7 +43,12 @@ final class PlanLoader implements IndexLoader {
     this.quotas = quotas;
     this.footprints = footprints.copyBuilder();
     this.retention = retention;
-    entries = new StagedEntries(arena, resources.reservations);
+    entries =
+        new StagedEntries(
+            arena,
+            resources.reservations,
+            retention.getFirstLoadedSlot(),
+            retention::isEntryNeeded);
     firstDeferredPosition = queues.unindexed.getFirstPosition();
     while (!queues.unindexed.isEmpty()) {
       TrackedAttempt attempt = queues.unindexed.removeFirst();

@@ -106,6 +106,18 @@ final class Retention {
             - resources.airspace.getConfig().slotSeconds();
   }
 
+  /** A load omits the periods that end at or before this slot, unless {@link #isEntryNeeded}. */
+  long getFirstLoadedSlot() {
+    return Math.floorDiv(
+        getSeconds(releasablePosition) - RETENTION_SECONDS,
+        resources.airspace.getConfig().slotSeconds());
+  }
+
+  /** Returns whether a deferred attempt may read an entry of an ended period in {@code tile}. */
+  boolean isEntryNeeded(int handle, long tile) {
+    return plans.getPosition(handle) <= dependencies.getEndPosition(tile);
+  }
+
   /** Returns whether a deferred attempt may read the plan at {@code position} in {@code tiles}. */
   boolean isDependency(long position, LongStream tiles) {
     return dependencies.containsPlan(position, tiles);

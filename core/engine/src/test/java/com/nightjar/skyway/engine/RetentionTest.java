@@ -15,6 +15,7 @@ import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.model.DamagedZones;
 import com.nightjar.skyway.model.EncodedPlan;
+import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Window;
 import java.util.ArrayList;
@@ -124,6 +125,31 @@ class RetentionTest {
       assertThat(getUsedBytes()).isLessThan(fullBytes / 20);
     }
     Attempt competitor = shard.submitPlan(200 * SECOND_MICROS, createFlight("competitor", 1, CELL));
+    assertThat(shard.getConflict(competitor).core()).isEqualTo(listIds(holder));
+  }
+
+  @Test
+  void loadOmitsEndedPeriodsOfLivePlans() {
+    long daySeconds = 86_400;
+    Window month = Window.ofSeconds(BASE_SECONDS, BASE_SECONDS + 29 * daySeconds);
+    shard.releasesEarly = true;
+    Attempt holder = shard.submitPlan(1, createFlight("holder", month, 4, CELL));
+    for (long cell : ScriptedShard.createScatteredCells(40, 1)) {
+      shard.submitPlan(
+          2 + shard.recordByPosition.size(), createFlight("pad-" + cell, month, 1, cell));
+    }
+    long fullBytes = getUsedBytes();
+    long micros = 28 * daySeconds * SECOND_MICROS;
+    shard.closeThrough(micros);
+
+    shard.restartEngine(attempt -> attempt);
+
+    assertThat(shard.engine.getStatistics().indexBytes()).isLessThan(fullBytes / 4);
+    long startSeconds = BASE_SECONDS + 28 * daySeconds - PlanValidator.MAX_PAST_SECONDS + 60;
+    Attempt competitor =
+        shard.submitPlan(
+            micros + 1,
+            createFlight("competitor", Window.ofSeconds(startSeconds, startSeconds + 60), 1, CELL));
     assertThat(shard.getConflict(competitor).core()).isEqualTo(listIds(holder));
   }
 

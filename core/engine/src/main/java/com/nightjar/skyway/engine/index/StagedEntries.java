@@ -25,7 +25,14 @@ public final class StagedEntries {
     int endOffset;
   }
 
+  /** Selects the entries of ended periods that must be indexed all the same. */
+  public interface EntryFilter {
+    boolean isNeeded(int handle, long tile);
+  }
+
   private final WordArena arena;
+  private final long firstLivePeriod;
+  private final EntryFilter endedFilter;
   private final ReservationIndex index;
   private final SortedLongMap<Period> periods = new SortedLongMap<>(Period::new);
 
@@ -38,30 +45,42 @@ public final class StagedEntries {
   private long[] sortedWords = {};
 
   /**
-   * Keeps the entries in the {@code arena} of {@code index}, whose buckets then reuse the words.
+   * Keeps the entries in the {@code arena} of {@code index}, whose buckets then reuse the words. Of
+   * the periods that end at or before {@code firstLiveSlot}, it keeps only what {@code endedFilter}
+   * selects.
    */
-  public StagedEntries(WordArena arena, ReservationIndex index) {
+  public StagedEntries(
+      WordArena arena, ReservationIndex index, long firstLiveSlot, EntryFilter endedFilter) {
+    firstLivePeriod = Tiles.getPeriod(firstLiveSlot);
+    this.endedFilter = endedFilter;
     this.arena = arena;
     this.index = index;
   }
 
-  /** Adds the {@link PackedAreas} in [startOffset, endOffset), and returns their number. */
+  /**
+   * Adds the {@link PackedAreas} in [startOffset, endOffset), and returns their number, including
+   * the omitted ones.
+   */
   public int addAreas(
       long[] words, int startOffset, int endOffset, int handle, int noiseDb, int units) {
     maxNoiseDb = Math.max(maxNoiseDb, noiseDb);
     int areaCount = 0;
     for (int offset = startOffset; offset < endOffset; ) {
-      Period period = periods.getOrCreateValue(PackedAreas.getPeriod(words[offset++]));
+      long periodKey = PackedAreas.getPeriod(words[offset++]);
+      Period livePeriod = periodKey < firstLivePeriod ? null : periods.getOrCreateValue(periodKey);
       while (offset < endOffset && PackedAreas.getBoxCount(words[offset]) > 0) {
         int boxCount = PackedAreas.getBoxCount(words[offset]);
-        if (period.offset + 2 + boxCount >= period.endOffset) {
-          addBlock(period);
-        }
         long tile = Area.getKeyTile(PackedAreas.getBucketKey(words[offset]));
-        period.words[period.offset] = words[offset];
-        period.words[period.offset + 1] = Entries.createHeader(tile, handle, noiseDb, units);
-        System.arraycopy(words, offset + 1, period.words, period.offset + 2, boxCount);
-        period.offset += 2 + boxCount;
+        if (livePeriod != null || endedFilter.isNeeded(handle, tile)) {
+          Period period = livePeriod != null ? livePeriod : periods.getOrCreateValue(periodKey);
+          if (period.offset + 2 + boxCount >= period.endOffset) {
+            addBlock(period);
+          }
+          period.words[period.offset] = words[offset];
+          period.words[period.offset + 1] = Entries.createHeader(tile, handle, noiseDb, units);
+          System.arraycopy(words, offset + 1, period.words, period.offset + 2, boxCount);
+          period.offset += 2 + boxCount;
+        }
         offset += 1 + boxCount;
         areaCount++;
       }

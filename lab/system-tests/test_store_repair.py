@@ -101,7 +101,8 @@ def test_nodes_that_start_together_repair_each_other() -> None:
 
 def test_node_replaces_its_damaged_layout_files() -> None:
     with Cluster(region_count=1) as cluster:
-        verdict = cluster.submit_plan(create_indexed_flight("flight", 0))
+        flight = create_indexed_flight("flight", 0)
+        verdict = cluster.submit_plan(flight)
         cluster.start_layout_change([0, 1, 2]).wait_for_result()
         cluster.wait_until_healthy()
         name = cluster.names[-1]
@@ -116,4 +117,4 @@ def test_node_replaces_its_damaged_layout_files() -> None:
 
         cluster.start_nodes(name)
 
-        assert cluster.submit_plan(create_indexed_flight("flight", 0), node=name)["position"] == verdict["position"]
+        assert cluster.submit_plan(flight, node=name)["position"] == verdict["position"]

@@ -60,7 +60,7 @@ def test_added_node_with_an_empty_disk_opens_its_api_only_when_it_serves():
 def test_empty_node_makes_no_first_start_while_an_unknown_generation_connects():
     """A node of another shard connects in a later generation, and its offer of the layouts may never arrive."""
     with Cluster(region_count=1, auto_start=False) as cluster:
-        cluster_version, transport_id, traffic_class = 5, 0x1234, 0
+        cluster_version, transport_id, traffic_class = 6, 0x1234, 0
         preamble = struct.pack(
             ">4s3HqB?", b"SKYW", *[cluster_version] * 3, transport_id, traffic_class, cluster.is_secure
         )

@@ -1,4 +1,4 @@
-"""Upgrades one node at a time, from a build whose latest cluster version is one lower."""
+"""Upgrades one node at a time, from a build of the latest release."""
 
 import json
 import os
@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from cluster_harness import CURRENT_LAUNCHER, Cluster, Json, create_flight, create_plan, poll_until, require, wait_until
-from cluster_harness.releases import get_previous_launcher
+from cluster_harness.releases import get_launcher, get_previous_launcher
 
 LOAD_RATE = int(os.environ.get("LOAD_RATE", "200"))
 LOAD_SECONDS = int(os.environ.get("LOAD_SECONDS", "210"))
@@ -115,9 +115,6 @@ def test_upgrade_rollback_and_finalization_fail_no_plan(kills_nodes: bool, airsp
         restart_nodes_in_turn(cluster, CURRENT_LAUNCHER, cluster.names)
         assert read_versions(cluster, "pinned") == {old_version}
         assert f"{old_version}, supports {new_version}" in cluster.run_command("cluster", "status").stdout
-        new_plan = create_flight("new", cluster.get_time() + 86_400) | {"aircraft_id": "N123"}
-        assert cluster.send_request("/v1/plans/check", new_plan).status == 400
-        assert cluster.send_request("/v1/plans", new_plan).status == 400
 
         if kills_nodes:
             interrupt_finalization(cluster, new_version)
@@ -130,7 +127,6 @@ def test_upgrade_rollback_and_finalization_fail_no_plan(kills_nodes: bool, airsp
         assert cluster.run_command("cluster", "finalize", check=False).exit_code == 0
         assert poll_until(lambda: read_versions(cluster, "active") == {new_version}, 5)
         check_messages_and_digests(cluster)
-        cluster.require_answer("/v1/plans/check", new_plan)
 
         for name in (old_disk_node, empty_disk_node):
             cluster.terminate_nodes(name)
@@ -237,6 +233,23 @@ def test_finalization_waits_for_an_isolated_node_and_reaches_every_shard() -> No
         flight = create_flight("new", cluster.get_time() + 3600) | {"aircraft_id": "N123"}
         plan_id = cluster.submit_plan(flight)["id"]
         assert cluster.read_plan(plan_id, node=isolated_name)["plan"]["aircraft_id"] == "N123"
+        check_messages_and_digests(cluster)
+
+
+def test_new_plan_fields_need_a_finalization_which_may_skip_a_version() -> None:
+    with Cluster(launcher=get_launcher("0.3.0"), is_secure=True) as cluster:
+        cluster.terminate_nodes()
+        start_nodes(cluster, CURRENT_LAUNCHER)
+        assert read_versions(cluster, "active") == {4}
+        new_plan = create_flight("new", cluster.get_time() + 86_400) | {"aircraft_id": "N123"}
+        assert cluster.send_request("/v1/plans/check", new_plan).status == 400
+        assert cluster.send_request("/v1/plans", new_plan).status == 400
+
+        cluster.run_command("cluster", "finalize")
+
+        assert poll_until(lambda: read_versions(cluster, "active") == read_versions(cluster, "latest"), 5)
+        cluster.require_answer("/v1/plans/check", new_plan)
+        cluster.submit_plan(new_plan)
         check_messages_and_digests(cluster)
 
 

@@ -4,7 +4,7 @@
 # Each entry is PROGRAM:DEBIAN_PACKAGE or MODULE:DEBIAN_PACKAGE.
 required_programs=(curl:curl unzip:unzip flock:util-linux renice:bsdutils /usr/bin/python3:python3
   node:nodejs npx:npm git:git chromium:chromium chromedriver:chromium-driver promtool:prometheus
-  faketime:faketime gcc:gcc ip:iproute2 nft:nftables openssl:openssl
+  faketime:faketime gcc:gcc ip:iproute2 nft:nftables openssl:openssl nghttp:nghttp2-client
   prometheus-node-exporter:prometheus-node-exporter)
 required_modules=(h2:python3-h2 pytest:python3-pytest xdist:python3-pytest-xdist
   pytest_timeout:python3-pytest-timeout httpx:python3-httpx yaml:python3-yaml pip:python3-pip

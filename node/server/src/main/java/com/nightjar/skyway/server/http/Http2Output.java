@@ -31,6 +31,7 @@ final class Http2Output {
   private static final int MAX_UNSENT_BYTES = 2 << 20;
 
   private final ChannelHandlerContext context;
+  private final Runnable batchListener;
 
   /** Lengths and request ids rarely repeat, and would evict the other entries of the table. */
   private final DefaultHttp2HeadersEncoder encoder =
@@ -43,8 +44,13 @@ final class Http2Output {
   private int batchEndCount;
   private int unsentEndCount;
 
-  Http2Output(ChannelHandlerContext context) {
+  /**
+   * {@code batchListener} runs after each batch. A batch that made {@link #isWritable} false causes
+   * no writability event if the socket takes enough of it at once.
+   */
+  Http2Output(ChannelHandlerContext context, Runnable batchListener) {
     this.context = context;
+    this.batchListener = batchListener;
   }
 
   void setHeaderTableBytes(long byteCount) throws Http2Exception {
@@ -149,6 +155,8 @@ final class Http2Output {
     if (context.channel().isActive()
         && context.channel().bytesBeforeWritable() > MAX_UNSENT_BYTES) {
       Sockets.closeSocket(context.channel());
+    } else {
+      batchListener.run();
     }
   }
 }

@@ -65,7 +65,7 @@ final class Http2Session extends Http2FrameAdapter {
     this.router = router;
     this.decoder = decoder;
     this.connectionTimeout = connectionTimeout;
-    output = new Http2Output(context);
+    output = new Http2Output(context, this::sendPendingFrames);
     flowController = new Http2FlowController(context, output);
     output.writeSettings(
         new Http2Settings()
@@ -245,6 +245,10 @@ final class Http2Session extends Http2FrameAdapter {
       int padding)
       throws Http2Exception {
     throw Http2Exception.connectionError(Http2Error.PROTOCOL_ERROR, "a client sent PUSH_PROMISE");
+  }
+
+  private void sendPendingFrames() {
+    flowController.sendPendingFrames();
   }
 
   private void openStream(int streamId, Http2Headers headers, boolean hasBody)

@@ -72,4 +72,9 @@ public sealed interface ConfigurationEdit
             && settings.operator().equals(operator)
             && (settings.suspended() || settings.tokensRevokedBefore() != null));
   }
+
+  /** Returns whether every key and issuer that {@code configuration} trusts stays trusted. */
+  default boolean onlyAddsTrust(Configuration configuration) {
+    return false;
+  }
 }

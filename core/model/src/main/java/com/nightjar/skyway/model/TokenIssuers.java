@@ -73,6 +73,12 @@ public record TokenIssuers(List<Issuer> issuers) implements ConfigurationEdit {
   }
 
   @Override
+  public boolean onlyAddsTrust(Configuration configuration) {
+    return configuration.findLatest(TokenIssuers.class) instanceof TokenIssuers earlier
+        && issuers.containsAll(earlier.issuers);
+  }
+
+  @Override
   public void validateEdit(Airspace airspace) {
     for (Issuer issuer : issuers) {
       if ((issuer.jwks() == null) == (issuer.jwksUrl() == null)) {

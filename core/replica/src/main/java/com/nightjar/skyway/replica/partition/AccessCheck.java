@@ -2,8 +2,6 @@ package com.nightjar.skyway.replica.partition;
 
 import com.nightjar.skyway.engine.EngineReader;
 import com.nightjar.skyway.model.Configuration;
-import com.nightjar.skyway.model.ConfigurationEdit;
-import com.nightjar.skyway.model.OperatorSettings;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
@@ -15,14 +13,14 @@ import com.nightjar.skyway.replica.message.PartitionRequest;
  * node that authorized the request may lag, or be cut off from its own shard.
  */
 final class AccessCheck {
-  /** An older change waits for an unavailable shard, and must not stop the others. */
-  private static final long MAX_PENDING_CHANGE_AGE_MICROS = 2_000_000;
+  /** An older addition of keys waits for an unavailable shard, and must not stop the others. */
+  private static final long MAX_PENDING_ADDITION_AGE_MICROS = 2_000_000;
 
   /**
-   * A change of one operator holds back only that operator, so it may take as long as the slowest
-   * disks that still decide plans. Those may be another shard's, whose latency is unknown here.
+   * A suspension or revocation may take as long as the slowest disks that still decide plans. Those
+   * may be another shard's, whose latency is unknown here.
    */
-  private static final long MAX_PENDING_SETTINGS_AGE_MICROS = 22_000_000;
+  private static final long MAX_PENDING_REVOCATION_AGE_MICROS = 22_000_000;
 
   private final EngineReader engine;
   private final PartitionHealth health;
@@ -44,8 +42,9 @@ final class AccessCheck {
       throw Submission.createOutdatedError(submit.authorizedVersion());
     }
     return engine.getIndexedPosition() >= submit.after()
-        && !hasPendingChange(submit, ConfigurationEdit.class, MAX_PENDING_CHANGE_AGE_MICROS)
-        && !hasPendingChange(submit, OperatorSettings.class, MAX_PENDING_SETTINGS_AGE_MICROS);
+        && !hasPendingChange(submit, MAX_PENDING_ADDITION_AGE_MICROS, /* includesAdditions= */ true)
+        && !hasPendingChange(
+            submit, MAX_PENDING_REVOCATION_AGE_MICROS, /* includesAdditions= */ false);
   }
 
   boolean isOutdated(PartitionRequest.Submit submit) {
@@ -55,10 +54,12 @@ final class AccessCheck {
   }
 
   private boolean hasPendingChange(
-      PartitionRequest.Submit submit, Class<? extends ConfigurationEdit> type, long maxAgeMicros) {
+      PartitionRequest.Submit submit, long maxAgeMicros, boolean includesAdditions) {
     return engine.hasPendingChange(
         Positions.createPosition(health.getClockMicros() - maxAgeMicros, 0),
-        edit -> type.isInstance(edit) && edit.mayWithdrawAccess(decodeOperator(submit)));
+        edit ->
+            edit.mayWithdrawAccess(decodeOperator(submit))
+                && (includesAdditions || !edit.onlyAddsTrust(engine.getConfiguration())));
   }
 
   private static String decodeOperator(PartitionRequest.Submit submit) {

@@ -60,6 +60,7 @@ final class ProposalRetryTest implements NodeEnvironment, ResponseHandler<Acknow
   private final List<ErrorCode> errorCodes = new ArrayList<>();
   private final List<PlanId> proposedIds = new ArrayList<>();
   private final List<SequencerMessage.Propose> proposals = new ArrayList<>();
+  private boolean isTimeoutExpected;
   private long nowMicros = START_MICROS;
   private final ReplicaConfig config = createConfig();
   private final StatusRegistry registry =
@@ -175,9 +176,9 @@ final class ProposalRetryTest implements NodeEnvironment, ResponseHandler<Acknow
   }
 
   @Test
-  void waitsOnlyBrieflyForUndecidedChangeOfKeys() {
-    deliverChange(new TokenKeySet("{}"));
-    PlanId id = submitAuthorizedPlan("b", Positions.ORIGIN, 0);
+  void waitsOnlyBrieflyForUndecidedAdditionOfKeys() {
+    deliverChangeOfKeys("{\"keys\":[{\"kid\":\"a\"},{\"kid\":\"b\"},{\"kid\":\"c\"}]}");
+    PlanId id = submitAuthorizedPlan("b", Positions.ORIGIN, 1);
     advanceTime(1_000_000);
     assertThat(proposedIds).doesNotContain(id);
 
@@ -185,17 +186,44 @@ final class ProposalRetryTest implements NodeEnvironment, ResponseHandler<Acknow
     assertThat(proposedIds).contains(id);
   }
 
+  @Test
+  void waitsForUndecidedRevocationOfKeysAsLongAsSlowDisksCanTake() {
+    deliverChangeOfKeys("{\"keys\":[{\"kid\":\"b\"},{\"kid\":\"c\"}]}");
+    isTimeoutExpected = true;
+    advanceTime(20_000_000);
+    PlanId id = submitAuthorizedPlan("b", Positions.ORIGIN, 1);
+    advanceTime(1_000_000);
+    assertThat(proposedIds).doesNotContain(id);
+
+    advanceTime(1_200_000);
+    assertThat(proposedIds).contains(id);
+  }
+
+  /** Commits the keys a and b as version 1, and leaves {@code jwks} undecided. */
+  private void deliverChangeOfKeys(String jwks) {
+    deliverChange(new TokenKeySet("{\"keys\":[{\"kid\":\"a\"},{\"kid\":\"b\"}]}"));
+    commitSuspension();
+    deliverChange(
+        new ConfigurationChange(1, new TokenKeySet(jwks)),
+        2,
+        Positions.createPosition(nowMicros + 1000, 0));
+  }
+
   private void deliverSuspension(String operator) {
     deliverChange(OperatorSettings.createDefault(operator).withAccess(true, null));
   }
 
   private void deliverChange(ConfigurationEdit edit) {
-    Plan plan = new ConfigurationChange(0, edit).toPlan("admin", "change");
+    deliverChange(new ConfigurationChange(0, edit), 1, CHANGE_POSITION);
+  }
+
+  private void deliverChange(ConfigurationChange content, int entryId, long position) {
+    Plan plan = content.toPlan("admin", "change");
     Submission change =
         Submission.create(
             plan, PlanCodec.encodePlan(plan, airspace), airspace, Positions.ORIGIN, 0, true);
     EntryPayload payload = new EntryPayload(change.encodedPlan(), change.zones(), new int[0]);
-    deliverEvents(List.of(new StreamEvent.EntrySeen(1, CHANGE_POSITION, payload)), nowMicros);
+    deliverEvents(List.of(new StreamEvent.EntrySeen(entryId, position, payload)), nowMicros);
   }
 
   private void commitSuspension() {
@@ -286,7 +314,9 @@ final class ProposalRetryTest implements NodeEnvironment, ResponseHandler<Acknow
 
   @Override
   public void onError(RequestException error) {
-    throw error;
+    if (!isTimeoutExpected || error.getCode() != ErrorCode.OUTCOME_UNKNOWN) {
+      throw error;
+    }
   }
 
   @Override

@@ -201,6 +201,16 @@ def test_token_that_is_issued_while_the_nodes_are_slow_follows_the_revocation():
         assert cluster.send_request("/v1/identity", operator="acme").status == 200
 
 
+def test_token_follows_a_revocation_that_a_cut_off_node_has_missed():
+    with Cluster(is_secure=True, has_proxies=True) as cluster:
+        isolated_name, connected_name, _ = cluster.names
+        cluster.isolate_node(isolated_name)
+        cluster.run_command("operator", "revoke-tokens", "acme")
+        for _ in range(4):
+            cluster.issue_token("acme", "plans")
+            assert cluster.send_request("/v1/identity", node=connected_name, operator="acme").status == 200
+
+
 def test_silent_issuer_delays_no_connection_and_no_token_of_the_cluster():
     with Cluster(region_count=1, is_secure=True) as cluster, socket.create_server((HOST, allocate_port())) as server:
         url = f"https://{HOST}:{server.getsockname()[1]}/keys"

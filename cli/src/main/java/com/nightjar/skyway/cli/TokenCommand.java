@@ -59,7 +59,7 @@ final class TokenCommand implements Callable<Integer> {
       names = "--generation",
       paramLabel = "N",
       description =
-          "How often the operator's tokens were revoked. It is used only if no node answers (default: 0).")
+          "How often the operator's tokens were revoked. It is used only if no majority answers (default: 0).")
   private long offlineGeneration;
 
   @Override
@@ -79,7 +79,7 @@ final class TokenCommand implements Callable<Integer> {
     TokenSigner signer = new TokenSigner(signingKeyPath);
     Instant expiry = Instant.now().plus(Duration.ofHours(lifetimeHours));
     TokenClock.IssueClaims claims =
-        TokenClock.readIssueClaims(clusterDirectory, signer, operator)
+        TokenClock.readIssueClaims(clusterDirectory, signer, operator, offlineGeneration)
             .orElseGet(() -> new TokenClock.IssueClaims(Instant.now(), offlineGeneration));
     spec.commandLine()
         .getOut()

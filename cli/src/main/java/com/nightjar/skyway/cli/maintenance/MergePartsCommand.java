@@ -133,7 +133,7 @@ public final class MergePartsCommand implements Callable<Integer> {
     ClusterDirectory cluster = connection.openClusterDirectory();
     TokenSigner signer = new TokenSigner(cluster.getSecurityFiles().getTokenSigningKey());
     TokenClock.IssueClaims claims =
-        TokenClock.readIssueClaims(cluster.getPath(), signer, operator)
+        TokenClock.readIssueClaims(cluster.getPath(), signer, operator, 0)
             .orElseGet(() -> new TokenClock.IssueClaims(Instant.now(), 0));
     String token =
         signer.signToken(

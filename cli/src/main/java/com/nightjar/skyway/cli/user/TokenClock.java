@@ -57,9 +57,12 @@ public final class TokenClock {
   /** The claims that order a new token after the revocations so far, and before later ones. */
   public record IssueClaims(Instant time, long generation) {}
 
-  /** Returns nothing if no node answers, since tokens are also issued offline. */
+  /**
+   * Returns nothing if no node answers, since tokens are also issued offline. {@code
+   * statedGeneration} counts only if no node can confirm the latest generation.
+   */
   public static Optional<IssueClaims> readIssueClaims(
-      Path clusterDirectory, TokenSigner signer, String operator) {
+      Path clusterDirectory, TokenSigner signer, String operator, long statedGeneration) {
     // A node receives this long-lived token, so it must not allow any change.
     String token =
         signer.signToken(
@@ -67,7 +70,7 @@ public final class TokenClock {
     for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
       try (SkywayClient client =
           SkywayClient.connect(createConfig(clusterDirectory).withToken(() -> token))) {
-        long generation = readGeneration(client, operator);
+        long generation = readGeneration(client, operator, statedGeneration);
         try {
           return Optional.of(new IssueClaims(readTime(client), generation));
         } catch (RequestException _) {
@@ -108,13 +111,18 @@ public final class TokenClock {
     }
   }
 
-  /** A lagging node can report an earlier generation, which only makes the token invalid. */
-  private static long readGeneration(SkywayClient client, String operator) {
-    OperatorSettings settings =
-        client
-            .readJson("/v1/configuration", ConfigurationAnswer.class)
-            .toConfiguration()
-            .findOperatorSettings(operator);
+  /** Without a majority a node can report an earlier generation, which makes the token invalid. */
+  private static long readGeneration(SkywayClient client, String operator, long statedGeneration) {
+    try {
+      return getGeneration(client.readConfiguration(), operator);
+    } catch (RequestException _) {
+      ConfigurationAnswer local = client.readJson("/v1/configuration", ConfigurationAnswer.class);
+      return Math.max(statedGeneration, getGeneration(local, operator));
+    }
+  }
+
+  private static long getGeneration(ConfigurationAnswer answer, String operator) {
+    OperatorSettings settings = answer.toConfiguration().findOperatorSettings(operator);
     return settings == null ? 0 : Objects.requireNonNullElse(settings.tokenGeneration(), 0L);
   }
 

@@ -7,6 +7,7 @@ import shutil
 import signal
 import socket
 import ssl
+import subprocess
 import threading
 import time
 from collections.abc import Iterator
@@ -66,9 +67,16 @@ def move_nodes(cluster: Cluster, *names: str) -> None:
     cluster.run_command("reconfigure", "addresses", f"--topology={topology}")
 
 
+def wait_until_status_reports_all_nodes(cluster: Cluster) -> None:
+    assert poll_until(
+        lambda: not any(report.get("error") for report in cluster.require_answer("/v1/cluster/status")["nodes"]), 30
+    )
+
+
 def test_ca_is_replaced_without_a_refused_plan() -> None:
     with create_small_cluster(is_secure=True) as cluster, require_continuous_service(cluster):
         old_context = cluster.tls_context
+        wait_until_status_reports_all_nodes(cluster)
         assert "ca add" in cluster.run_command("reconfigure", "ca", "switch", check=False).stderr
         for _ in range(2):
             cluster.run_command("reconfigure", "ca", "add")
@@ -90,6 +98,61 @@ def test_ca_is_replaced_without_a_refused_plan() -> None:
             with pytest.raises(ssl.SSLCertVerificationError):
                 read_certificate(cluster, name, old_context)
         cluster.run_command("cluster", "status")
+        wait_until_status_reports_all_nodes(cluster)
+
+
+def read_ca(cluster: Cluster) -> str:
+    return (cluster.cluster_directory / "ca.crt").read_text().strip()
+
+
+def test_ca_replacement_continues_after_a_restore() -> None:
+    with Cluster(region_count=1, is_secure=True) as cluster:
+        old_ca = read_ca(cluster)
+        cluster.run_command("reconfigure", "ca", "add")
+        added_ca = read_ca(cluster).removeprefix(old_ca).strip()
+        cluster.run_command("backup", "--output=backup")
+        cluster.terminate_nodes()
+        cluster.run_command("restore", "--backup=backup", *cluster.list_successor_options("restored"))
+        cluster.use_successor("restored")
+
+        for step in ("switch", "finish"):
+            cluster.run_command("reconfigure", "ca", step)
+
+        assert read_ca(cluster) == added_ca
+
+
+def test_ca_replacement_without_the_added_key_needs_another_ca() -> None:
+    with Cluster(region_count=1, is_secure=True, auto_start=False) as cluster:
+        old_ca = read_ca(cluster)
+        cluster.run_command("reconfigure", "ca", "add")
+        (cluster.cluster_directory / "private/next-ca.key").unlink()
+
+        for step in ("switch", "finish"):
+            result = cluster.run_command("reconfigure", "ca", step, check=False)
+            assert result.exit_code != 0
+            assert "ca add" in result.stderr
+        for step in ("add", "switch", "finish"):
+            cluster.run_command("reconfigure", "ca", step)
+
+        assert read_ca(cluster).count("BEGIN") == 1
+        assert read_ca(cluster) != old_ca
+
+
+def test_ca_replacement_includes_the_new_node_of_an_interrupted_layout_change() -> None:
+    with Cluster(region_count=1, is_secure=True) as cluster:
+        arguments = ["layout", "change", f"--topology={cluster.write_topology(range(2))}"]
+        change = cluster.start_command(*arguments)
+        change.wait_for_output("start them", 60)
+        change.kill()
+
+        for step in ("add", "switch", "finish"):
+            cluster.run_command("reconfigure", "ca", step)
+
+        certificates = list(cluster.cluster_directory.glob("nodes/*/node.crt"))
+        assert len(certificates) == 2
+        subprocess.run(
+            ["openssl", "verify", "-CAfile", cluster.cluster_directory / "ca.crt", *certificates], check=True
+        )
 
 
 def test_renewal_extends_an_expiring_ca_and_keeps_api_names() -> None:

@@ -111,7 +111,7 @@ public final class ReconfigureCommand {
       authority.setApiNames(apiNames.stream().filter(name -> !name.isEmpty()).toList());
     }
     boolean hasRenewedCa = authority.renewIfExpiring();
-    authority.issueNodeCertificates(cluster.getTopology());
+    authority.issueNodeCertificates(cluster.getLayouts());
     printNextStep("Renewed the node certificates", source.directory, RELOAD_NOTE);
     if (hasRenewedCa) {
       spec.commandLine()
@@ -142,14 +142,14 @@ public final class ReconfigureCommand {
             "Once every node and client has ca.crt, run the step switch.");
       }
       case SWITCH -> {
-        authority.switchToNextCa(cluster.getTopology());
+        authority.switchToNextCa(cluster.getLayouts());
         printNextStep(
             "Issued certificates from the new CA",
             source.directory,
             "Once every node has its files, run the step finish.");
       }
       case FINISH -> {
-        authority.removeOtherCas(cluster.getTopology());
+        authority.removeOtherCas(cluster.getLayouts());
         printNextStep("Removed the earlier CA", source.directory, "Give the clients ca.crt too.");
       }
     }

@@ -5,6 +5,7 @@ import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.replica.NodeStatus;
 import com.nightjar.skyway.replica.ReplicaService;
+import com.nightjar.skyway.server.cluster.ReloadableValue;
 import com.nightjar.skyway.server.configuration.ApiConfig;
 import com.nightjar.skyway.server.filing.PlanService;
 import com.nightjar.skyway.server.filing.SubmissionMetrics;
@@ -52,7 +53,7 @@ public final class StatusService implements AutoCloseable {
   private final Executor workers;
 
   /** Created at the first collection, because it has threads that most nodes never need. */
-  private @Nullable HttpClient client;
+  private @Nullable ReloadableValue<HttpClient> client;
 
   private @Nullable CompletableFuture<ClusterStatus> collection;
   private long collectionStartNanos;
@@ -105,35 +106,48 @@ public final class StatusService implements AutoCloseable {
   @Override
   public synchronized void close() {
     if (client != null) {
-      client.shutdownNow();
+      client.get().shutdownNow();
     }
   }
 
-  /** Only one collection runs at a time. The lock is not held during the slow creation. */
+  /**
+   * Returns a client that trusts the present CA file. Only one collection runs at a time. The lock
+   * is not held during the slow creation.
+   */
   private HttpClient openClient() {
+    ReloadableValue<HttpClient> opened;
     synchronized (this) {
-      if (client != null) {
-        return client;
+      opened = client;
+    }
+    if (opened == null) {
+      opened = createClient(config.security());
+      synchronized (this) {
+        client = opened;
       }
     }
-    HttpClient created = createClient(config.security());
-    synchronized (this) {
-      client = created;
+    HttpClient earlier = opened.get();
+    opened.reloadIfChanged();
+    if (!opened.get().equals(earlier)) {
+      earlier.shutdownNow();
     }
-    return created;
+    return opened.get();
   }
 
-  private static HttpClient createClient(@Nullable ApiSecurity security) {
+  private static ReloadableValue<HttpClient> createClient(@Nullable ApiSecurity security) {
     HttpClient.Builder builder =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
             .proxy(HttpClient.Builder.NO_PROXY);
     try {
-      return (security == null
-              ? builder
-              : builder.sslContext(ApiSecurity.createClientContext(security.caCertificate())))
-          .build();
-    } catch (SSLException exception) {
+      return security == null
+          ? new ReloadableValue<>(List::of, builder::build)
+          : new ReloadableValue<>(
+              () -> List.of(security.caCertificate()),
+              () ->
+                  builder
+                      .sslContext(ApiSecurity.createClientContext(security.caCertificate()))
+                      .build());
+    } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
   }

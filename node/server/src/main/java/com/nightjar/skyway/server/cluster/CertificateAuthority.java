@@ -1,5 +1,7 @@
 package com.nightjar.skyway.server.cluster;
 
+import com.nightjar.skyway.membership.ClusterLayouts;
+import com.nightjar.skyway.membership.Layout;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.server.transport.PeerTls;
@@ -134,8 +136,8 @@ public final class CertificateAuthority {
     PemFiles.writeKey(files.getNextCaKey(), keys.getPrivate());
   }
 
-  /** The second step: the added CA signs from now on. It can be repeated. */
-  public void switchToNextCa(Topology topology) throws IOException, GeneralSecurityException {
+  /** The second step: the CA that was added last signs from now on. It can be repeated. */
+  public void switchToNextCa(ClusterLayouts layouts) throws IOException, GeneralSecurityException {
     if (Files.exists(files.getNextCaKey())) {
       var _ = load(files, files.getNextCaKey());
       DurableFiles.renameFile(files.getNextCaKey(), files.getCaKey());
@@ -143,12 +145,14 @@ public final class CertificateAuthority {
       throw RequestException.createInvalid(
           "no new CA is trusted yet; run 'skyway reconfigure ca add' first");
     }
-    load(files).issueNodeCertificates(topology);
+    CertificateAuthority next = load(files);
+    next.requireAddedLast();
+    next.issueNodeCertificates(layouts);
   }
 
   /** The last step: ends the trust in all other CAs. */
-  public void removeOtherCas(Topology topology) throws IOException {
-    for (Topology.Node node : topology.nodes()) {
+  public void removeOtherCas(ClusterLayouts layouts) throws IOException {
+    for (Topology.Node node : layouts.listNodes()) {
       if (Files.exists(files.getNextCaKey())
           || !PemFiles.isIssuerOf(
               certificate,
@@ -158,7 +162,16 @@ public final class CertificateAuthority {
             node.name());
       }
     }
+    requireAddedLast();
     PemFiles.writeCertificates(files.getCaCertificate(), List.of(certificate));
+  }
+
+  private void requireAddedLast() throws IOException {
+    if (!PemFiles.readCertificates(files.getCaCertificate()).getLast().equals(certificate)) {
+      throw RequestException.createInvalid(
+          "the key of the last CA in %s is missing, so the earlier CA still signs; run 'skyway reconfigure ca add' again",
+          files.getCaCertificate());
+    }
   }
 
   /**
@@ -175,6 +188,26 @@ public final class CertificateAuthority {
       if (!IPAddress.isValid(name) && !DNS_NAME.matcher(name).matches()) {
         throw RequestException.createInvalid(
             "the API name is \"%.256s\", expected a host name or an IP address", name);
+      }
+    }
+  }
+
+  /** Writes a new key and certificate for every node, also for those that a change will add. */
+  public void issueNodeCertificates(ClusterLayouts layouts)
+      throws IOException, GeneralSecurityException {
+    issueNodeCertificates(layouts.current().topology());
+    issueAddedNodeCertificates(layouts);
+  }
+
+  /** Writes a new key and certificate for each node that only the successor has. */
+  public void issueAddedNodeCertificates(ClusterLayouts layouts)
+      throws IOException, GeneralSecurityException {
+    if (layouts.successor() instanceof Layout successor) {
+      Topology topology = successor.topology();
+      for (int nodeIndex = 0; nodeIndex < topology.nodes().size(); nodeIndex++) {
+        if (!layouts.current().hasNode(topology.nodes().get(nodeIndex).name())) {
+          issueNodeCertificate(topology, nodeIndex);
+        }
       }
     }
   }

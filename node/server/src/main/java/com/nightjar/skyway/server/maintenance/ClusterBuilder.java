@@ -212,8 +212,12 @@ public record ClusterBuilder(
         Files.copy(source, file.apply(files));
       }
     }
-    if (Files.exists(predecessor.getSecurityFiles().getApiNames())) {
-      Files.copy(predecessor.getSecurityFiles().getApiNames(), files.getApiNames());
+    List<Function<SecurityFiles, Path>> optionalFiles =
+        List.of(SecurityFiles::getApiNames, SecurityFiles::getNextCaKey);
+    for (Function<SecurityFiles, Path> file : optionalFiles) {
+      if (Files.exists(file.apply(predecessor.getSecurityFiles()))) {
+        Files.copy(file.apply(predecessor.getSecurityFiles()), file.apply(files));
+      }
     }
     IssuerFiles.copyIssuers(predecessor.getSecurityFiles(), files);
     CertificateAuthority.load(files).issueNodeCertificates(topology);

@@ -8,7 +8,6 @@ import com.nightjar.skyway.server.cluster.ClusterDirectory;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.util.List;
-import java.util.Objects;
 
 /**
  * The changes to a cluster directory that no verdict depends on, and that keep the data as it is.
@@ -38,11 +37,8 @@ public final class ClusterEditor {
   /** Issues certificates to the nodes that the successor adds, and then records {@code layouts}. */
   public static void recordSuccessor(ClusterDirectory cluster, ClusterLayouts layouts)
       throws IOException, GeneralSecurityException {
-    Topology topology = Objects.requireNonNull(layouts.successor()).topology();
-    for (int index = 0; index < topology.nodes().size(); index++) {
-      if (cluster.isSecure() && !layouts.current().hasNode(topology.nodes().get(index).name())) {
-        CertificateAuthority.load(cluster.getSecurityFiles()).issueNodeCertificate(topology, index);
-      }
+    if (cluster.isSecure()) {
+      CertificateAuthority.load(cluster.getSecurityFiles()).issueAddedNodeCertificates(layouts);
     }
     cluster.writeLayouts(layouts);
   }

@@ -7,21 +7,10 @@ from pathlib import Path
 import pytest
 
 from cluster_harness import HOST, Cluster, derive_cell, get_slot_start, require, wait_until
+from cluster_harness.grpc_api import encode_field, frame_message
 
 CALL_COUNT = 150
 PLAN_COUNT = 5000
-
-
-def encode_varint(value):
-    return bytes([value]) if value < 128 else bytes([value & 127 | 128]) + encode_varint(value >> 7)
-
-
-def encode_field(number, value):
-    """Encodes one protobuf field, whose value is an integer, a string or an encoded message."""
-    if isinstance(value, int):
-        return encode_varint(number << 3) + encode_varint(value)
-    content = value.encode() if isinstance(value, str) else value
-    return encode_varint(number << 3 | 2) + encode_varint(len(content)) + content
 
 
 def create_cell(index):
@@ -34,7 +23,7 @@ def encode_request(index, start):
     reservation = cells + encode_field(2, 1) + encode_field(3, window)
     plan = encode_field(1, "acme") + encode_field(2, f"f{index}") + encode_field(5, reservation)
     request = encode_field(1, plan) + encode_field(4, index)
-    return b"\0" + len(request).to_bytes(4, "big") + request
+    return frame_message(request)
 
 
 def has_connection(port):

@@ -58,8 +58,9 @@ def run_api_proxy(
                         self.close_connection = True
                         return
                     self.send_response(response.status)
-                    if retry_after := response.getheader("Retry-After"):
-                        self.send_header("Retry-After", retry_after)
+                    for name in ("Retry-After", "Skyway-Time"):
+                        if value := response.getheader(name):
+                            self.send_header(name, value)
                     self.send_header("Content-Length", str(len(content)))
                     self.end_headers()
                     self.wfile.write(content)

@@ -6,10 +6,12 @@ import threading
 import time
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
+from datetime import datetime
 from typing import Any
 
 import httpx
 
+from .deadlines import DeadlineClock
 from .errors import OutcomeUnknownError, SkywayError
 
 RETRY_DELAY_SECONDS = 0.25
@@ -61,6 +63,7 @@ class RequestSender:
         self.attempt_timeout_seconds = attempt_timeout_seconds
         self.session = ""
         self._session_lock = threading.Lock()
+        self._clock = DeadlineClock()
         self._penalty_ends = dict.fromkeys(endpoints, 0.0)
 
     def advance_session(self, session: str) -> None:
@@ -81,11 +84,17 @@ class RequestSender:
         endpoints = self._list_endpoints()
         while (remaining_seconds := deadline - time.monotonic()) > 0:
             endpoint, session, delay_seconds = endpoints.pop(0), self.session, RETRY_DELAY_SECONDS
+            is_sent = False
             try:
+                if request.is_write and self._clock.needs_sample():
+                    self._sample_service_time(endpoint, min(attempt_timeout_seconds, remaining_seconds))
+                    if (remaining_seconds := deadline - time.monotonic()) <= 0:
+                        break
+                is_sent = True
                 reply = self._send_attempt(endpoint, request, session, min(attempt_timeout_seconds, remaining_seconds))
             except httpx.RequestError as error:
                 failure = SkywayError("unavailable", f"{endpoint}: {error!r}")
-                may_be_saved |= request.is_write and not isinstance(error, UNSENT_ERRORS)
+                may_be_saved |= request.is_write and is_sent and not isinstance(error, UNSENT_ERRORS)
                 # The request may need longer on every node.
                 attempt_timeout_seconds *= 2 if isinstance(error, httpx.ReadTimeout) else 1
             else:
@@ -124,6 +133,14 @@ class RequestSender:
             if self.session == session and failure.message.startswith("Skyway-Session"):
                 self.session = ""
 
+    def _sample_service_time(self, endpoint: str, timeout_seconds: float) -> None:
+        """A node that does not vote has only its own clock."""
+        match self._send_attempt(endpoint, Request("/v1/recovery"), "", timeout_seconds).answer:
+            case {"voting": True, "service_time": str(service_time)}:
+                self._clock.record_time(datetime.fromisoformat(service_time).timestamp())
+            case {"voting": False}:
+                raise httpx.RequestError("the node is recovering, and does not know the service time")
+
     def _send_attempt(self, endpoint: str, request: Request, session: str, timeout_seconds: float) -> Reply:
         headers = {"Content-Type": "application/json"}
         if self.get_token:
@@ -135,6 +152,8 @@ class RequestSender:
         # A feed with the session would wait for every shard.
         if session and not request.is_stream:
             headers["Skyway-Session"] = session
+        if request.is_write:
+            headers |= self._clock.create_headers(timeout_seconds)
         message = self.http.build_request(
             "GET" if request.body is None else "POST",
             endpoint + request.path,
@@ -144,6 +163,8 @@ class RequestSender:
             timeout=httpx.Timeout(timeout_seconds, connect=min(timeout_seconds, CONNECT_TIMEOUT_SECONDS)),
         )
         response = self.http.send(message, stream=request.is_stream)
+        if (service_millis := response.headers.get("Skyway-Time", "")).isdecimal():
+            self._clock.record_time(int(service_millis) / 1000)
         if request.is_stream and response.is_success:
             return Reply(endpoint, response, None)
         try:

@@ -25,6 +25,7 @@ paths:
         cells in its reservations may stand for up to 100,000 cells.
       parameters:
         - $ref: "#/components/parameters/Session"
+        - $ref: "#/components/parameters/Deadline"
         - $ref: "#/components/parameters/Resent"
         - name: wait_ms
           in: query
@@ -251,6 +252,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Id"
         - $ref: "#/components/parameters/Session"
+        - $ref: "#/components/parameters/Deadline"
         - $ref: "#/components/parameters/Resent"
         - {name: wait_ms, in: query, schema: {type: integer, minimum: 0, default: 10000}}
       requestBody:
@@ -275,6 +277,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Id"
         - $ref: "#/components/parameters/Session"
+        - $ref: "#/components/parameters/Deadline"
         - $ref: "#/components/parameters/Resent"
       requestBody: {$ref: "#/components/requestBodies/Review"}
       responses:
@@ -309,6 +312,7 @@ paths:
         - $ref: "#/components/parameters/Resent"
         - {name: as_of, in: query, description: "The cluster's time when the request was first sent. Default: now.", schema: {type: string, format: date-time}}
         - $ref: "#/components/parameters/Session"
+        - $ref: "#/components/parameters/Deadline"
       requestBody: {$ref: "#/components/requestBodies/Plan"}
       responses:
         "200":
@@ -337,6 +341,7 @@ paths:
         A source may close 2,000,000 cells. A node runs one sync at a time, and answers others with 429.
       parameters:
         - $ref: "#/components/parameters/Session"
+        - $ref: "#/components/parameters/Deadline"
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/ZoneSyncRequest"}}}
@@ -356,6 +361,7 @@ paths:
         max_delay_seconds gets the delay that the first request chose.
       parameters:
         - $ref: "#/components/parameters/Session"
+        - $ref: "#/components/parameters/Deadline"
         - $ref: "#/components/parameters/Resent"
         - {name: wait_ms, in: query, schema: {type: integer, minimum: 0, default: 10000}}
         - name: max_delay_seconds
@@ -378,6 +384,7 @@ paths:
       summary: Files up to 256 flights, each as its own request would be.
       parameters:
         - $ref: "#/components/parameters/Session"
+        - $ref: "#/components/parameters/Deadline"
         - $ref: "#/components/parameters/Resent"
         - {name: wait_ms, in: query, schema: {type: integer, minimum: 0, default: 10000}}
         - {name: max_delay_seconds, in: query, description: Excludes wait_ms., schema: {type: integer, minimum: 0}}
@@ -750,6 +757,14 @@ components:
       in: header
       description: The bytewise greatest session token that the client has received.
       schema: {type: string}
+    Deadline:
+      name: Skyway-Deadline
+      in: header
+      description: >-
+        The service time, in Unix milliseconds, after which this attempt saves nothing. The default and maximum is 45 s
+        after its arrival. A node that votes states the service time in the header Skyway-Time of the answer, and of
+        GET /v1/cluster and /v1/recovery.
+      schema: {type: integer, format: int64}
     Consistency:
       name: consistency
       in: query

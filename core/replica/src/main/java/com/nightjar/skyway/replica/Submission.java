@@ -27,9 +27,9 @@ import org.jspecify.annotations.Nullable;
  * @param corridorRevision that of the airspace which gave {@code zones}
  * @param session the request's session token, or {@link Positions#ORIGIN}
  * @param waitMillis how long to wait for the verdict before an acknowledgement alone is the answer
- * @param until the highest position that the plan may get. With {@link Positions#ORIGIN} nothing is
- *     saved: the answer is the stored verdict, the refusal that an attempt would get, or else an
- *     acknowledgement without a verdict
+ * @param until the highest position that the plan may get, which includes the request's deadline.
+ *     With {@link Positions#ORIGIN} nothing is saved: the answer is the stored verdict, the refusal
+ *     that an attempt would get, or else an acknowledgement without a verdict
  * @param authorizedVersion the version of the configuration that authorized the request, or {@link
  *     #ANY_VERSION}
  */
@@ -63,6 +63,13 @@ public record Submission(
         ErrorCode.UNAVAILABLE,
         "%s since configuration version %d, which authorized the request; this attempt is not saved"
             .formatted(OUTDATED_PREFIX, authorizedVersion));
+  }
+
+  /** Returns the refusal of a plan that got no position at or below {@link #until}. */
+  public static RequestException createExpiredError() {
+    return new RequestException(
+        ErrorCode.UNAVAILABLE,
+        "the request's deadline passed before the plan got a position; this attempt is not saved");
   }
 
   /** Only the code and the message of a refusal pass between nodes. */

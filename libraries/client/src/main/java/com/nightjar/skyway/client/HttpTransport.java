@@ -37,6 +37,7 @@ final class HttpTransport implements AutoCloseable {
   private final ClientConfig config;
   private final @Nullable SSLContext sslContext;
   private final Map<URI, NodeConnection> connectionByEndpoint = new HashMap<>();
+  private final DeadlineClock deadlines = new DeadlineClock(System::nanoTime);
   private boolean isClosed;
 
   HttpTransport(ClientConfig config) {
@@ -52,11 +53,17 @@ final class HttpTransport implements AutoCloseable {
       Duration maxWait,
       NodeConnection.Alternatives alternatives)
       throws IOException, InterruptedException {
-    HttpRequest httpRequest = createRequest(endpoint, request);
+    HttpRequest httpRequest = createRequest(endpoint, request, maxWait);
     NodeConnection connection = getConnection(endpoint);
     try {
-      return connection.sendRequest(
-          httpRequest, handler, config.attemptTimeout(), maxWait, alternatives);
+      HttpResponse<T> response =
+          connection.sendRequest(
+              httpRequest, handler, config.attemptTimeout(), maxWait, alternatives);
+      response
+          .headers()
+          .firstValue("Skyway-Time")
+          .ifPresent(time -> deadlines.recordTime(endpoint, time));
+      return response;
     } catch (IOException error) {
       if (!(error instanceof HttpTimeoutException)
           || !connection.hasAnsweredSince(
@@ -121,7 +128,7 @@ final class HttpTransport implements AutoCloseable {
     return new NodeConnection(endpoint, builder.build());
   }
 
-  private HttpRequest createRequest(URI endpoint, ApiRequest request) {
+  private HttpRequest createRequest(URI endpoint, ApiRequest request, Duration maxWait) {
     HttpRequest.Builder builder = HttpRequest.newBuilder(endpoint.resolve(request.target()));
     if (request.body() != null) {
       builder
@@ -130,6 +137,12 @@ final class HttpTransport implements AutoCloseable {
     }
     if (!request.sessionToken().isEmpty()) {
       builder.header("Skyway-Session", request.sessionToken());
+    }
+    if (request.isWrite()) {
+      deadlines
+          .findDeadlineMillis(
+              endpoint, NodeConnection.getLongestWait(config.attemptTimeout(), maxWait))
+          .ifPresent(millis -> builder.header("Skyway-Deadline", Long.toString(millis)));
     }
     // A cluster without TLS checks no tokens, and a token must not travel in clear text.
     if (config.tokenSupplier() != null && endpoint.getScheme().equals("https")) {

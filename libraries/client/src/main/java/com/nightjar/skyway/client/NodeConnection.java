@@ -77,14 +77,20 @@ final class NodeConnection {
         throw new UnsentRequestException(error);
       }
     }
-    long healthyTimeoutNanos =
-        Math.clamp(MAX_HEALTHY_WAIT.toNanos(), timeoutNanos, maxWait.toNanos());
+    long healthyTimeoutNanos = getLongestWait(attemptTimeout, maxWait).toNanos();
     CompletableFuture<HttpResponse<T>> future = httpClient.sendAsync(request, handler);
     try {
       return awaitResponse(future, startNanos, timeoutNanos, healthyTimeoutNanos, alternatives);
     } finally {
       future.cancel(true);
     }
+  }
+
+  /** Returns the time after which {@link #sendRequest} gives up even a healthy node. */
+  static Duration getLongestWait(Duration attemptTimeout, Duration maxWait) {
+    return Duration.ofNanos(
+        Math.min(
+            Math.max(MAX_HEALTHY_WAIT.toNanos(), attemptTimeout.toNanos()), maxWait.toNanos()));
   }
 
   /** Yields the answer of {@code /v1/health}. Concurrent callers share one request. */

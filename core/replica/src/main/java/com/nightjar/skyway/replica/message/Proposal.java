@@ -11,7 +11,8 @@ import java.util.function.IntUnaryOperator;
  * A request to stamp and append one attempt of a plan.
  *
  * @param after the position must be above this
- * @param until the position must not be above this, because a target may be archived
+ * @param until the position must not be above this, because the request expires or a target may be
+ *     archived
  * @param expiryMicros the position must not be later, because a window would be too old
  * @param remainingForwardCount how many more times another region may be asked to stamp it
  */

@@ -52,6 +52,10 @@ final class PartitionHealth {
     return monotonicClock.getAsLong() + report.clockOffsetMicros();
   }
 
+  long getClockPosition() {
+    return Positions.createPosition(getClockMicros(), 0);
+  }
+
   /** Returns the service time in Unix microseconds. */
   long getServiceMicros() {
     return monotonicClock.getAsLong() + report.serviceOffsetMicros();

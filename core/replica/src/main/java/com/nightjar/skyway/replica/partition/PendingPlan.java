@@ -19,7 +19,9 @@ final class PendingPlan {
       ResponseHandler<Acknowledgement> handler,
       long deadlineMicros) {}
 
-  /** That of the oldest request, whose bounds and authorization apply to each proposal. */
+  /**
+   * That of the oldest unexpired request, whose bounds and authorization apply to each proposal.
+   */
   PartitionRequest.Submit submit;
 
   final long startMicros;
@@ -45,6 +47,20 @@ final class PendingPlan {
 
   PlanId getId() {
     return submit.plan().id();
+  }
+
+  /**
+   * Sets {@link #submit} to that of the oldest request that permits {@code position}, so that a
+   * resend does not inherit an earlier copy's deadline. Returns false if there is none.
+   */
+  boolean selectRequest(long position) {
+    for (Request request : requests) {
+      if (request.submit().until() >= position) {
+        submit = request.submit();
+        return true;
+      }
+    }
+    return false;
   }
 
   boolean isAcknowledged() {

@@ -7,11 +7,13 @@ import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.LayoutEdit;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
+import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.RetentionEdit;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.replica.MemoryLevel;
+import com.nightjar.skyway.replica.Submission;
 import com.nightjar.skyway.replica.message.PartitionRequest;
 import com.nightjar.skyway.replica.status.Counter;
 import com.nightjar.skyway.replica.status.Counters;
@@ -102,6 +104,9 @@ final class SubmissionGate {
           ErrorCode.UNAVAILABLE,
           "the plan's filing deadline has passed, but an earlier attempt may still be decided; this attempt is not saved");
     }
+    if (submit.until() != Positions.ORIGIN && submit.until() < health.getClockPosition()) {
+      throw Submission.createExpiredError();
+    }
     requireSpace(
         submit, registry.getMemoryLevels(), "memory for live plans", Counter.MEMORY_REFUSALS);
     requireSpace(submit, registry.getDiskLevels(), "disk space", Counter.DISK_REFUSALS);
@@ -149,7 +154,14 @@ final class SubmissionGate {
   /**
    * A position lies ahead of the clock, so the sequencer refuses a plan just before its deadline.
    */
+  boolean isNearDeadline(long until) {
+    return Positions.getMicros(until) < health.getClockMicros() + MAX_STAMP_LEAD_MICROS;
+  }
+
   RequestException createSequencerRefusal(PendingPlan plan) {
+    if (health.isHealthy() && isNearDeadline(plan.submit.until())) {
+      return Submission.createExpiredError();
+    }
     return health.isHealthy()
             && health.isExpired(plan.submit.expiryMicros() - MAX_STAMP_LEAD_MICROS)
         ? new RequestException(

@@ -16,6 +16,7 @@ import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.ReplacementRights;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.ShardMap;
@@ -207,6 +208,66 @@ final class ProposalRetryTest implements NodeEnvironment, ResponseHandler<Acknow
         new ConfigurationChange(1, new TokenKeySet(jwks)),
         2,
         Positions.createPosition(nowMicros + 1000, 0));
+  }
+
+  @Test
+  void refusesExpiredRequestWithoutProposal() {
+    PlanId id = submitWithDeadline("b", -1);
+
+    assertThat(proposedIds).doesNotContain(id);
+    assertThat(errorCodes).containsExactly(ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void endsLostRequestAtItsDeadlineWithUnknownOutcome() {
+    PlanId id = submitWithDeadline("b", 100_000);
+    for (int index = 0; index < 12; index++) {
+      advanceTime(500_000);
+    }
+
+    assertThat(proposedIds).containsOnlyOnce(id);
+    assertThat(errorCodes).containsExactly(ErrorCode.OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void retriesLostProposalWithDeadlineOfResend() {
+    PlanId id = submitWithDeadline("b", 100_000);
+    submitWithDeadline("b", 30_000_000);
+    advanceTime(500_000);
+
+    assertThat(proposedIds.getLast()).isEqualTo(id);
+    assertThat(Positions.getMicros(proposals.getLast().proposal().until()))
+        .isEqualTo(START_MICROS + 30_000_000);
+  }
+
+  @Test
+  void proposesResendAfterRefusalOfExpiredCopy() {
+    submitWithDeadline("b", 10_000);
+    submitWithDeadline("b", 30_000_000);
+    worker.handleMessage(new WorkerMessage.ProposalRefused(0, proposals.getLast().proposal()));
+    advanceTime(50_000);
+
+    assertThat(errorCodes).isEmpty();
+    assertThat(Positions.getMicros(proposals.getLast().proposal().until()))
+        .isEqualTo(START_MICROS + 30_000_000);
+  }
+
+  private PlanId submitWithDeadline(String reference, long timeoutMicros) {
+    EncodedPlan plan = createSubmission(reference).encodedPlan();
+    worker.handleMessage(
+        new WorkerMessage.SubmitPlan(
+            Submission.create(
+                plan.decodePlan(),
+                plan,
+                airspace,
+                Positions.ORIGIN,
+                600_000,
+                ReplacementRights.ALL,
+                Positions.createPosition(nowMicros + timeoutMicros, 0),
+                Submission.ANY_VERSION),
+            ResponseHandlers.createHandler(
+                this::onResult, error -> errorCodes.add(error.getCode()))));
+    return plan.id();
   }
 
   private void deliverSuspension(String operator) {

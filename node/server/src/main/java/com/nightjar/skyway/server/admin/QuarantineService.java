@@ -168,15 +168,12 @@ public final class QuarantineService {
           revision.operator(), owner);
     }
     Caller caller = context.caller();
-    return new RequestContext(
-            caller.isAuthority()
-                ? new Caller(
-                    owner, Set.of(Scope.PLANS, Scope.CONSTRAINTS, Scope.EMERGENCY), caller.expiry())
-                : caller,
-            position,
-            context.executor(),
-            Consistency.DEFAULT,
-            context.account())
-        .withResent(context.isResent());
+    return context.createStep(
+        caller.isAuthority()
+            ? new Caller(
+                owner, Set.of(Scope.PLANS, Scope.CONSTRAINTS, Scope.EMERGENCY), caller.expiry())
+            : caller,
+        position,
+        context.executor());
   }
 }

@@ -12,7 +12,6 @@ import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.server.filing.PlanService;
 import com.nightjar.skyway.server.read.Reviews;
-import com.nightjar.skyway.server.request.Failures;
 import com.nightjar.skyway.server.request.Futures;
 import com.nightjar.skyway.server.request.ReplicaCalls;
 import com.nightjar.skyway.server.request.RequestContext;
@@ -44,7 +43,7 @@ final class ReviewFiling {
   private final String reviewer;
 
   private long position;
-  private boolean hasSavedRecord;
+
   private @Nullable RequestException refusal;
   private @Nullable ReviewAnswer answer;
 
@@ -70,9 +69,10 @@ final class ReviewFiling {
                 .thenComposeAsync(
                     states -> takeStep(states.getOrDefault(entryId, Reviews.State.UNREVIEWED)),
                     context.executor()))
-        .exceptionally(this::throwFailure)
         .thenApply(_ -> {
           if (refusal != null) {
+            // The review has failed for good, so its record and its revision have no effect.
+            context.requireWrite().discardAllSubmissions();
             throw refusal;
           }
           return Objects.requireNonNull(answer);
@@ -159,7 +159,6 @@ final class ReviewFiling {
     return submitPlan(
             context, Reviews.createRecord(reviewer, entryId, revisionId, state), Long.MAX_VALUE)
         .thenApply(verdict -> {
-          hasSavedRecord = true;
           position = Math.max(position, requirePosition(verdict));
           return true;
         });
@@ -203,15 +202,5 @@ final class ReviewFiling {
     throw new RequestException(
         ErrorCode.OUTCOME_UNKNOWN,
         "plan " + verdict.id() + " is pending; send the same request again");
-  }
-
-  /** Once this request has saved a record, no failure may claim that nothing is saved. */
-  private boolean throwFailure(Throwable failure) {
-    RequestException error = Failures.getRequestException(failure);
-    throw hasSavedRecord && error.getCode() != ErrorCode.OUTCOME_UNKNOWN
-        ? new RequestException(
-            ErrorCode.OUTCOME_UNKNOWN,
-            "the review is incomplete (" + error.getMessage() + "); send the same request again")
-        : error;
   }
 }

@@ -42,7 +42,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a {@link ZoneSync} in the node, on a virtual thread. It runs one at a time, which bounds the
- * CPU time and memory of imports. A run continues after its client has left.
+ * CPU time and memory of imports. A run ends at its request's deadline.
  */
 public final class ZoneSyncService {
   private static final Pattern OPTION_NAME =
@@ -88,7 +88,7 @@ public final class ZoneSyncService {
           if (failure == null) {
             return answer;
           }
-          RequestException error = Failures.getWriteFailure(failure, run.hasSubmitted);
+          RequestException error = Failures.getRequestException(failure);
           throw new RequestException(
               error.getCode(), renameOptions(String.valueOf(error.getMessage())));
         });
@@ -101,7 +101,6 @@ public final class ZoneSyncService {
   private final class Run implements ZoneSync.Service {
     private final RequestContext context;
     private final AtomicLong session;
-    private volatile boolean hasSubmitted;
     private long closedCellCount;
 
     Run(RequestContext context) {
@@ -180,7 +179,6 @@ public final class ZoneSyncService {
 
     @Override
     public @Nullable SubmitAnswer submitUnlessReplaced(Plan plan) {
-      hasSubmitted = true;
       SubmitAnswer answer =
           awaitResult(
               plans.submitPlan(
@@ -193,8 +191,9 @@ public final class ZoneSyncService {
     }
 
     private RequestContext createContext(Consistency consistency) {
-      return new RequestContext(
-          context.caller(), session.get(), workers, consistency, context.account());
+      return context
+          .createStep(context.caller(), session.get(), workers)
+          .withConsistency(consistency);
     }
 
     private void advanceSession(String position) {

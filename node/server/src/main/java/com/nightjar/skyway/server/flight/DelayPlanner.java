@@ -182,6 +182,7 @@ final class DelayPlanner {
       if (order.choice().isDone() || findChoice(order).isPresent()) {
         return CompletableFuture.completedFuture(true);
       }
+      order.context().requireWrite().requireUnexpired();
       DelayCandidates candidates = order.candidates();
       RequestContext context =
           order

@@ -65,9 +65,7 @@ final class DelayedFiling {
   private final BitSet visitedIndexes = new BitSet();
 
   private RequestContext context;
-  private long lookupPosition;
   private Set<Integer> savedIndexes = Set.of();
-  private boolean mayHaveSavedPlan;
 
   /** The candidate that the last verdict's plan names. */
   private @Nullable Integer successorIndex;
@@ -99,15 +97,13 @@ final class DelayedFiling {
     return candidates
         .findDecidedCandidates(context)
         .thenCompose(lookup -> {
-          lookupPosition = lookup.through();
-          context = context.withSession(Math.max(context.session(), lookupPosition));
+          context = context.withSession(Math.max(context.session(), lookup.through()));
           savedIndexes = Set.copyOf(lookup.planByIndex().keySet());
           successorIndex = findOutcome(lookup);
           return Futures.repeatStep(this::submitNextCandidate);
         })
         .whenComplete((_, _) -> filing.complete(context.session()))
-        .thenApply(_ -> Objects.requireNonNull(lastResponse))
-        .exceptionally(this::throwFailure);
+        .thenApply(_ -> Objects.requireNonNull(lastResponse));
   }
 
   /** Returns the admitted candidate, or else the last one if it was saved outside a sequence. */
@@ -221,7 +217,6 @@ final class DelayedFiling {
     if (isAdmitted) {
       return CompletableFuture.completedFuture(false);
     }
-    mayHaveSavedPlan |= position > lookupPosition;
     return RemovedPlans.readPlansOrStubs(
             replica, context, List.of(verdict.id()), ReadBound.ofSession(position))
         .thenApply(planById -> {
@@ -281,9 +276,5 @@ final class DelayedFiling {
       throw error;
     }
     return CompletableFuture.completedFuture(true);
-  }
-
-  private FlightAnswer throwFailure(Throwable failure) {
-    throw Failures.getWriteFailure(failure, mayHaveSavedPlan);
   }
 }

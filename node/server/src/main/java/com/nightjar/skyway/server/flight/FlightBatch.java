@@ -123,16 +123,15 @@ public final class FlightBatch {
       @Nullable Long maxDelaySeconds, long waitMillis) {
     List<CompletableFuture<FlightBatchAnswer.Result>> results = new ArrayList<>();
     for (CompletableFuture<FlightAnswer> conversion : conversions) {
+      RequestContext item = context.createItem();
       results.add(
           services
               .refusals()
               .runOperation(
-                  context,
+                  item,
                   () ->
                       conversion.thenCompose(flight ->
-                          services
-                              .flights()
-                              .fileFlight(context, flight, maxDelaySeconds, waitMillis)))
+                          services.flights().fileFlight(item, flight, maxDelaySeconds, waitMillis)))
               .thenApply(flight -> new FlightBatchAnswer.Result(flight, null))
               .exceptionally(failure ->
                   new FlightBatchAnswer.Result(

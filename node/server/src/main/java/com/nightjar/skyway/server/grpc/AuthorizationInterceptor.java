@@ -2,6 +2,7 @@ package com.nightjar.skyway.server.grpc;
 
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.server.limits.BufferBudget;
+import com.nightjar.skyway.server.request.WriteCall;
 import com.nightjar.skyway.server.service.ApiServices;
 import io.grpc.Context;
 import io.grpc.Contexts;
@@ -21,6 +22,10 @@ import org.jspecify.annotations.Nullable;
 final class AuthorizationInterceptor implements ServerInterceptor {
   private static final Metadata.Key<String> METADATA_KEY =
       Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
+  private static final Metadata.Key<String> DEADLINE_METADATA_KEY =
+      Metadata.Key.of("skyway-deadline", Metadata.ASCII_STRING_MARSHALLER);
+  private static final Context.Key<String> DEADLINE_KEY = Context.key("deadline");
+  private static final Context.Key<WriteCall> WRITE_CALL_KEY = Context.key("write-call");
   private static final Context.Key<String> CONTEXT_KEY = Context.key("authorization");
 
   private static final Context.Key<BufferBudget.Lease> LEASE_KEY = Context.key("answer-lease");
@@ -64,6 +69,16 @@ final class AuthorizationInterceptor implements ServerInterceptor {
     return CONTEXT_KEY.get();
   }
 
+  /** Returns the metadata {@code skyway-deadline} of the call whose service method is running. */
+  static @Nullable String getDeadline() {
+    return DEADLINE_KEY.get();
+  }
+
+  /** Returns null unless the call whose service method is running may save plans. */
+  static @Nullable WriteCall getWriteCall() {
+    return WRITE_CALL_KEY.get();
+  }
+
   /** Returns whether a suspended operator may make the call whose service method is running. */
   static boolean permitsSuspended() {
     return Objects.requireNonNull(PERMITS_SUSPENDED_KEY.get());
@@ -89,7 +104,13 @@ final class AuthorizationInterceptor implements ServerInterceptor {
         Contexts.interceptCall(
             Context.current()
                 .withValues(CONTEXT_KEY, authorization, LEASE_KEY, guarded.getResponseLease())
-                .withValue(PERMITS_SUSPENDED_KEY, permitsSuspended),
+                .withValues(
+                    PERMITS_SUSPENDED_KEY,
+                    permitsSuspended,
+                    WRITE_CALL_KEY,
+                    guarded.getWriteCall(),
+                    DEADLINE_KEY,
+                    headers.get(DEADLINE_METADATA_KEY)),
             guarded,
             headers,
             next));
@@ -97,6 +118,8 @@ final class AuthorizationInterceptor implements ServerInterceptor {
 
   /** The library drops the other headers once the call has started. */
   private static int estimateBytes(Metadata headers) {
-    return CALL_BYTES + Objects.requireNonNullElse(headers.get(METADATA_KEY), "").length();
+    return CALL_BYTES
+        + Objects.requireNonNullElse(headers.get(METADATA_KEY), "").length()
+        + Objects.requireNonNullElse(headers.get(DEADLINE_METADATA_KEY), "").length();
   }
 }

@@ -2,15 +2,23 @@ package com.nightjar.skyway.server.grpc;
 
 import com.google.protobuf.Message;
 import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.server.cluster.Lineage;
 import com.nightjar.skyway.server.feed.FeedCursor;
 import com.nightjar.skyway.server.grpc.v1.SkywayProto;
 import com.nightjar.skyway.server.limits.BufferBudget;
+import com.nightjar.skyway.server.request.DeadlineService;
 import com.nightjar.skyway.server.request.RequestContext;
+import com.nightjar.skyway.server.request.RequestDeadline;
+import com.nightjar.skyway.server.request.WriteAttempt;
+import com.nightjar.skyway.server.request.WriteCall;
 import com.nightjar.skyway.server.security.Caller;
 import com.nightjar.skyway.server.service.ApiServices;
+import io.grpc.Context;
+import io.grpc.Deadline;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +28,9 @@ final class CallStarter {
   private final ApiServices services;
   private final EventExecutor executor;
   private final @Nullable String authorization = AuthorizationInterceptor.getAuthorization();
+  private final @Nullable WriteCall writeCall = AuthorizationInterceptor.getWriteCall();
+  private final @Nullable String deadlineMetadata = AuthorizationInterceptor.getDeadline();
+  private final @Nullable Deadline callDeadline = Context.current().getDeadline();
   private final boolean permitsSuspended = AuthorizationInterceptor.permitsSuspended();
   private final BufferBudget.@Nullable Lease responseLease =
       AuthorizationInterceptor.getResponseLease();
@@ -34,6 +45,10 @@ final class CallStarter {
     return executor;
   }
 
+  boolean isSubmission() {
+    return writeCall != null && writeCall.isSubmission();
+  }
+
   CompletableFuture<Caller> authenticateCaller() {
     return services
         .refusals()
@@ -45,10 +60,8 @@ final class CallStarter {
    * is in the future.
    */
   <T> CompletableFuture<T> startOperation(
-      Message request,
-      boolean isSubmission,
-      Function<RequestContext, CompletableFuture<T>> operation) {
-    CompletableFuture<T> result = admitOperation(request, isSubmission, operation);
+      Message request, Function<RequestContext, CompletableFuture<T>> operation) {
+    CompletableFuture<T> result = admitOperation(request, operation);
     services.openRequests().recordRequest();
     // whenComplete would wrap each refusal in an exception with a stack trace.
     var _ =
@@ -59,11 +72,28 @@ final class CallStarter {
     return result;
   }
 
+  /** gRPC's own deadline is a timeout, so it cannot cover a delay before the node. */
+  private RequestDeadline createDeadline(Message request) {
+    Long statedMillis = DeadlineService.parseDeadline(deadlineMetadata);
+    if (request instanceof SkywayProto.SubmitRequest submit && submit.hasDeadlineMs()) {
+      statedMillis = submit.getDeadlineMs();
+    }
+    RequestDeadline deadline = services.deadlines().createDeadline(statedMillis);
+    return callDeadline == null
+        ? deadline
+        : deadline.limitTo(System.nanoTime(), callDeadline.timeRemaining(TimeUnit.MICROSECONDS));
+  }
+
   private <T> CompletableFuture<T> admitOperation(
-      Message request,
-      boolean isSubmission,
-      Function<RequestContext, CompletableFuture<T>> operation) {
+      Message request, Function<RequestContext, CompletableFuture<T>> operation) {
     long arrivalNanos = System.nanoTime();
+    WriteAttempt write;
+    try {
+      write = writeCall == null ? null : new WriteAttempt(createDeadline(request));
+    } catch (RequestException error) {
+      return CompletableFuture.failedFuture(error);
+    }
+    boolean isSubmission = isSubmission();
     int byteCount = request.getSerializedSize();
     boolean isInline = byteCount <= ApiServices.MAX_INLINE_REQUEST_BYTES;
     Function<Caller, CompletableFuture<T>> admitter =
@@ -76,7 +106,8 @@ final class CallStarter {
                       CommonFields.parseSession(request),
                       executor,
                       arrivalNanos,
-                      responseLease)
+                      responseLease,
+                      write)
                   .withConsistency(CommonFields.parseConsistency(request))
                   .withResent(CommonFields.isResent(request));
           Lineage lineage = services.config().lineage();

@@ -35,9 +35,13 @@ public final class GrpcConnections {
 
   private final Map<Addresses, Connection> connectionByAddresses = new ConcurrentHashMap<>();
   private final Consumer<Channel> onAuthentication;
+  private final Runnable onUnreadInput;
   private final Duration idleTimeout;
 
-  public GrpcConnections(Consumer<Channel> onAuthentication, Duration idleTimeout) {
+  /** {@code onUnreadInput} runs after each read that has filled its buffer. */
+  public GrpcConnections(
+      Consumer<Channel> onAuthentication, Runnable onUnreadInput, Duration idleTimeout) {
+    this.onUnreadInput = onUnreadInput;
     this.onAuthentication = onAuthentication;
     this.idleTimeout = idleTimeout;
   }
@@ -86,7 +90,11 @@ public final class GrpcConnections {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-      int byteCount = ((ByteBuf) message).readableBytes();
+      ByteBuf buffer = (ByteBuf) message;
+      int byteCount = buffer.readableBytes();
+      if (!buffer.isWritable()) {
+        onUnreadInput.run();
+      }
       context.fireChannelRead(message);
       if (meter != null) {
         meter.recordInput(byteCount);

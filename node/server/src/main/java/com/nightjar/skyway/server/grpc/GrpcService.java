@@ -56,8 +56,7 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
   @Override
   public void submitPlan(
       SkywayProto.SubmitRequest request, StreamObserver<SkywayProto.Verdict> observer) {
-    answerUnary(
-        request, observer, /* isSubmission= */ true, context -> startSubmission(request, context));
+    answerUnary(request, observer, context -> startSubmission(request, context));
   }
 
   @Override
@@ -71,10 +70,7 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
             services
                 .submissions()
                 .recordOutcome(
-                    starter.startOperation(
-                        request,
-                        /* isSubmission= */ true,
-                        context -> startSubmission(request, context))));
+                    starter.startOperation(request, context -> startSubmission(request, context))));
   }
 
   @Override
@@ -87,7 +83,6 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
     answerUnary(
         request,
         observer,
-        /* isSubmission= */ true,
         context ->
             services
                 .amendments()
@@ -219,7 +214,6 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
     answerUnary(
         request,
         observer,
-        /* isSubmission= */ true,
         context ->
             (request.hasMaxDelaySeconds()
                     ? flights.submitDelayedFlight(
@@ -236,7 +230,6 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
     answerUnary(
         request,
         observer,
-        /* isSubmission= */ true,
         context ->
             new FlightBatch(services, context)
                 .submitFlights(
@@ -462,20 +455,12 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
       Message request,
       StreamObserver<T> observer,
       Function<RequestContext, CompletableFuture<T>> operation) {
-    answerUnary(request, observer, /* isSubmission= */ false, operation);
-  }
-
-  private <T> void answerUnary(
-      Message request,
-      StreamObserver<T> observer,
-      boolean isSubmission,
-      Function<RequestContext, CompletableFuture<T>> operation) {
     CallStarter starter = new CallStarter(services, eventLoops.next());
     // With a cancel handler, gRPC drops the answer to a cancelled call instead of raising.
     ((ServerCallStreamObserver<T>) observer).setOnCancelHandler(() -> {});
-    CompletableFuture<T> answer = starter.startOperation(request, isSubmission, operation);
+    CompletableFuture<T> answer = starter.startOperation(request, operation);
     var _ =
-        (isSubmission ? services.submissions().recordOutcome(answer) : answer)
+        (starter.isSubmission() ? services.submissions().recordOutcome(answer) : answer)
             .handle((message, failure) -> {
               if (failure == null) {
                 observer.onNext(message);
@@ -493,6 +478,6 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
       Function<RequestContext, CompletableFuture<ResponseSource<T>>> operation) {
     CallStarter starter = new CallStarter(services, eventLoops.next());
     new ResponseWriter<>(observer, starter.getExecutor(), services.config().idleTimeout())
-        .writeResponse(starter.startOperation(request, /* isSubmission= */ false, operation));
+        .writeResponse(starter.startOperation(request, operation));
   }
 }

@@ -8,6 +8,7 @@ import com.nightjar.skyway.server.grpc.v1.SkywayGrpc;
 import com.nightjar.skyway.server.limits.BufferBudget;
 import com.nightjar.skyway.server.request.Failures;
 import com.nightjar.skyway.server.request.RequestContext;
+import com.nightjar.skyway.server.request.WriteCall;
 import com.nightjar.skyway.server.security.Caller;
 import com.nightjar.skyway.server.service.ApiServices;
 import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
@@ -17,7 +18,6 @@ import io.grpc.ServerCall;
 import io.grpc.Status;
 import io.grpc.StatusException;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -28,24 +28,13 @@ import org.jspecify.annotations.Nullable;
  * and ends if a message takes too long to arrive. It is thread-safe.
  */
 final class GuardedCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
-  private static final Set<String> WRITE_METHODS =
-      Set.of(
-          "SubmitPlan",
-          "SubmitPlans",
-          "SubmitFlight",
-          "SubmitFlights",
-          "AmendPlan",
-          "CloseArea",
-          "ReviewPlan");
-  private static final Set<String> SUBMISSION_METHODS =
-      Set.of("SubmitPlan", "SubmitPlans", "SubmitFlight", "SubmitFlights", "AmendPlan");
-
   /** The library calls a stream ready while it has fewer unsent bytes than this. */
   private static final int READY_THRESHOLD_BYTES = 32 << 10;
 
   private static final long EXCESS_INPUT_TIMEOUT_MILLIS = 250;
 
   private final GrpcConnections.Connection connection;
+  private final @Nullable WriteCall writeCall;
   private final BufferBudget budget;
   private final SubmissionMetrics submissions;
   private final CompletableFuture<Caller> verifiedCaller = new CompletableFuture<>();
@@ -74,6 +63,9 @@ final class GuardedCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
       int overheadBytes) {
     super(call);
     this.connection = connection;
+    writeCall =
+        WriteCall.findByGrpcMethod(
+            Objects.requireNonNull(call.getMethodDescriptor().getBareMethodName()));
     budget = services.bufferBudget();
     submissions = services.submissions();
     this.overheadBytes = overheadBytes;
@@ -325,14 +317,13 @@ final class GuardedCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
     // The service method counts the requests that it has received.
     if (!isClosed
         && !(hasStartedOperation && hasOneRequest())
-        && SUBMISSION_METHODS.contains(getMethodDescriptor().getBareMethodName())) {
+        && writeCall != null
+        && writeCall.isSubmission()) {
       submissions.recordEarlyRefusal(verifiedCaller, refusal);
     }
     StatusException status =
         GrpcErrors.createStatus(
-            hasStartedOperation && isAuthenticated && isWrite()
-                ? new RequestException(ErrorCode.OUTCOME_UNKNOWN, refusal.getMessage())
-                : refusal);
+            Failures.getWriteFailure(refusal, hasStartedOperation && isAuthenticated && isWrite()));
     close(status.getStatus(), Objects.requireNonNull(status.getTrailers()));
   }
 
@@ -395,7 +386,11 @@ final class GuardedCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
     return getMethodDescriptor().getType().clientSendsOneMessage();
   }
 
+  @Nullable WriteCall getWriteCall() {
+    return writeCall;
+  }
+
   private boolean isWrite() {
-    return WRITE_METHODS.contains(getMethodDescriptor().getBareMethodName());
+    return writeCall != null;
   }
 }

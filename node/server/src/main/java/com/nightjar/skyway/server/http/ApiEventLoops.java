@@ -83,8 +83,9 @@ final class ApiEventLoops extends MultiThreadIoEventLoopGroup {
   }
 
   /** Returns the registry of the gRPC connections that are accepted from now on. */
-  GrpcConnections trackGrpcConnections(Duration idleTimeout) {
-    GrpcConnections connections = new GrpcConnections(grpcLimit::markAuthenticated, idleTimeout);
+  GrpcConnections trackGrpcConnections(Duration idleTimeout, Runnable onUnreadInput) {
+    GrpcConnections connections =
+        new GrpcConnections(grpcLimit::markAuthenticated, onUnreadInput, idleTimeout);
     onGrpcConnection = connections::addChannel;
     return connections;
   }

@@ -203,7 +203,8 @@ public final class ApiServer implements AutoCloseable {
           new GrpcServer(
               services,
               eventLoops,
-              eventLoops.trackGrpcConnections(services.config().idleTimeout()));
+              eventLoops.trackGrpcConnections(
+                  services.config().idleTimeout(), services.deadlines()::recordUnreadInput));
     }
   }
 }

@@ -69,7 +69,10 @@ final class ConnectionInitializer extends ChannelInitializer<Channel> {
     channel
         .pipeline()
         .addLast(
-            inputBacklog.createHandler(((ApiEventLoop) channel.eventLoop())::reportUnreadInput));
+            inputBacklog.createHandler(() -> {
+              ((ApiEventLoop) channel.eventLoop()).reportUnreadInput();
+              services.deadlines().recordUnreadInput();
+            }));
     if (sslContext != null) {
       channel
           .pipeline()

@@ -183,12 +183,16 @@ final class Endpoints {
 
   CompletableFuture<Response> getHealth() {
     NodeStatus status = services.replica().getStatus();
-    return CompletableFuture.completedFuture(
+    String problem =
         status.isHealthy()
+            ? "it is reading the requests that arrived during its pause"
+            : status.healthProblem();
+    return CompletableFuture.completedFuture(
+        status.isHealthy() && !services.deadlines().isDrainingExpiredInput()
             ? createSuccess(Map.of("status", "serving"))
             : Response.createError(
                 new RequestException(
-                    ErrorCode.UNAVAILABLE, "the node does not serve: " + status.healthProblem())));
+                    ErrorCode.UNAVAILABLE, "the node does not serve: " + problem)));
   }
 
   private CompletableFuture<Response> submitPlan(Request request, RequestContext context) {

@@ -10,6 +10,7 @@ final class RequestTrace {
   private final @Nullable String clientRequestId;
   private @Nullable Route route;
   private @Nullable String operator;
+  private boolean hasDeadline;
   private long authenticatedNanos = startNanos;
   private long admittedNanos = startNanos;
 
@@ -29,12 +30,18 @@ final class RequestTrace {
    * Returns whether the answer may become a refusal. Writes, monitoring and control keep theirs.
    */
   boolean isRefusable() {
-    return route != null
-        && route.requiresAdmission()
-        && !route.isSubmission()
-        && route != Route.CLOSE_AREA
-        && route != Route.SYNC_ZONES
-        && route != Route.REVIEW_PLAN;
+    return route != null && route.requiresAdmission() && !route.isWrite();
+  }
+
+  /** Returns whether the answer states the service time, from which clients derive deadlines. */
+  boolean reportsServiceTime() {
+    return route == Route.GET_CLUSTER
+        || route == Route.GET_RECOVERY
+        || (hasDeadline && isAuthenticated());
+  }
+
+  void recordDeadline() {
+    hasDeadline = true;
   }
 
   boolean isSubmission() {

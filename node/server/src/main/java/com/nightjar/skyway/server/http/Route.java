@@ -3,6 +3,7 @@ package com.nightjar.skyway.server.http;
 import com.nightjar.skyway.api.LayoutStep;
 import com.nightjar.skyway.api.StubPageAnswer;
 import com.nightjar.skyway.api.SuspensionJson;
+import com.nightjar.skyway.server.request.WriteCall;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -81,6 +82,7 @@ enum Route {
   private final String template;
   private final String prefix;
   private final boolean requiresAdmission;
+  private final @Nullable WriteCall writeCall;
 
   /** What follows the id, or null if the path has none. */
   private final @Nullable String suffix;
@@ -91,6 +93,7 @@ enum Route {
   Route(String method, String template, String... parameterNames) {
     this.method = method;
     this.template = template;
+    writeCall = WriteCall.findByRoute(method, template);
     requiresAdmission =
         Stream.of("/v1/cluster", "/v1/status", "/v1/recovery", "/metrics")
             .noneMatch(template::startsWith);
@@ -118,10 +121,11 @@ enum Route {
   }
 
   boolean isSubmission() {
-    return this == SUBMIT_PLAN
-        || this == AMEND_PLAN
-        || this == SUBMIT_FLIGHT
-        || this == SUBMIT_FLIGHTS;
+    return writeCall != null && writeCall.isSubmission();
+  }
+
+  boolean isWrite() {
+    return writeCall != null;
   }
 
   boolean matchesPath(String path) {

@@ -10,8 +10,10 @@ import com.nightjar.skyway.server.cluster.Lineage;
 import com.nightjar.skyway.server.feed.FeedCursor;
 import com.nightjar.skyway.server.limits.BufferBudget;
 import com.nightjar.skyway.server.limits.OpenRequests;
+import com.nightjar.skyway.server.request.DeadlineService;
 import com.nightjar.skyway.server.request.Failures;
 import com.nightjar.skyway.server.request.RequestContext;
+import com.nightjar.skyway.server.request.WriteAttempt;
 import com.nightjar.skyway.server.security.Caller;
 import com.nightjar.skyway.server.service.ApiServices;
 import io.micrometer.core.instrument.Counter;
@@ -35,6 +37,8 @@ final class Router {
   private static final AsciiString SESSION_HEADER = AsciiString.cached("skyway-session");
 
   private static final AsciiString STEERING_HEADER = AsciiString.cached(Steering.HEADER_NAME);
+  private static final AsciiString DEADLINE_HEADER = AsciiString.cached("skyway-deadline");
+  private static final AsciiString TIME_HEADER = AsciiString.cached("skyway-time");
   private static final int RECENT_TARGET_COUNT = 256;
 
   private final ApiServices services;
@@ -143,6 +147,10 @@ final class Router {
     if (trace.isSubmission()) {
       services.submissions().recordStatus(result.status());
     }
+    if (trace.reportsServiceTime()
+        && services.deadlines().findServiceMillis() instanceof Long millis) {
+      result = result.addHeader(TIME_HEADER, millis.toString());
+    }
     String steering = services.replica().getOwnLoad().header();
     return requestLog.recordResponse(
         trace,
@@ -220,6 +228,7 @@ final class Router {
       return Endpoints.getLiveness();
     }
     long session = parseSession(head);
+    WriteAttempt write = request.target().route().isWrite() ? startWrite(head, trace) : null;
     CompletableFuture<Caller> authentication =
         origin.authentication() == null ? authenticateCaller(head) : origin.authentication();
     BiFunction<Caller, Request, CompletableFuture<Response>> admitter =
@@ -235,7 +244,8 @@ final class Router {
                   session,
                   channel.eventLoop(),
                   trace.getStartNanos(),
-                  origin.responseLease()),
+                  origin.responseLease(),
+                  write),
               trace);
         };
     if (authentication.state() == Future.State.SUCCESS) {
@@ -244,6 +254,14 @@ final class Router {
     Request detached = request.detachBody();
     return authentication.thenComposeAsync(
         caller -> admitter.apply(caller, detached), channel.eventLoop());
+  }
+
+  private WriteAttempt startWrite(RequestHead head, RequestTrace trace) {
+    Long deadlineMillis = DeadlineService.parseDeadline(head.getHeader(DEADLINE_HEADER));
+    if (deadlineMillis != null) {
+      trace.recordDeadline();
+    }
+    return new WriteAttempt(services.deadlines().createDeadline(deadlineMillis));
   }
 
   /** Refuses a request whose client has seen more than a restore kept. */

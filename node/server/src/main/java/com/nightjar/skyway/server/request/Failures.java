@@ -4,12 +4,17 @@ import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.RequestException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Interprets the exception of a failed future. */
 public final class Failures {
   private static final Logger LOGGER = LoggerFactory.getLogger(Failures.class);
+
+  /** Ends the refusal of one submission, and does not hold for a request that has made others. */
+  private static final Pattern NOT_SAVED_CLAUSE =
+      Pattern.compile("; (the plan|this attempt) is not saved");
 
   /** A dependent stage passes it on, and would wrap any other exception with a stack trace. */
   private static final class StacklessCompletionException extends CompletionException {
@@ -47,7 +52,9 @@ public final class Failures {
     RequestException error = getRequestException(failure);
     return mayHaveSavedPlan && error.getCode() != ErrorCode.OUTCOME_UNKNOWN
         ? new RequestException(
-            ErrorCode.OUTCOME_UNKNOWN, error.getMessage() + "; send the same request again")
+            ErrorCode.OUTCOME_UNKNOWN,
+            NOT_SAVED_CLAUSE.matcher(error.getMessage()).replaceAll("")
+                + "; the request may have saved a plan, so send it again")
         : error;
   }
 }

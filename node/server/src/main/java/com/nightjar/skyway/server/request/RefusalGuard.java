@@ -29,6 +29,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,9 @@ public final class RefusalGuard {
           ErrorCode.UNAUTHENTICATED,
           ErrorCode.FORBIDDEN,
           ErrorCode.NOT_FOUND);
+
+  /** Occurs in every refusal that depends on the active cluster version. */
+  private static final Pattern VERSION_NAME = Pattern.compile("(cluster|cover)[ _]version");
 
   private static final long POLL_INTERVAL_MILLIS = 5;
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
@@ -92,7 +96,10 @@ public final class RefusalGuard {
     return authenticator.authenticateCaller(header, /* permitsSuspended= */ true);
   }
 
-  /** Runs {@code operation}, and confirms its refusal. Every failure is in the future. */
+  /**
+   * Runs {@code operation}, and confirms its refusal. Every failure is in the future, and has the
+   * code {@link ErrorCode#OUTCOME_UNKNOWN} if the request may have saved a plan.
+   */
   public <T> CompletableFuture<T> runOperation(
       RequestContext context, Supplier<CompletableFuture<T>> operation) {
     long version = replica.getConfiguration().getVersion();
@@ -105,7 +112,9 @@ public final class RefusalGuard {
     }
     return result.exceptionallyCompose(failure ->
         confirmRefusal(
-            failure,
+            context.write() instanceof WriteAttempt write && write.finishWithFailure()
+                ? Failures.getWriteFailure(failure, /* mayHaveSavedPlan= */ true)
+                : failure,
             context.account(),
             context.session(),
             refusal ->
@@ -131,7 +140,7 @@ public final class RefusalGuard {
       case TokenKeySet _, TokenIssuers _ -> refusal.getCode() == ErrorCode.UNAUTHENTICATED;
       case LayoutEdit _, HandoverAnnouncement _ ->
           !concernsAccess && caller.scopes().contains(Scope.CONFIGURATION);
-      case VersionEdit _ -> !concernsAccess;
+      case VersionEdit _ -> VERSION_NAME.matcher(refusal.getMessage()).find();
       case RuleEdit _, RetentionEdit _, DamagedZones _ -> false;
     };
   }

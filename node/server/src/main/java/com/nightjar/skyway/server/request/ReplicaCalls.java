@@ -17,6 +17,7 @@ import com.nightjar.skyway.replica.ReadBound;
 import com.nightjar.skyway.replica.ReadResult;
 import com.nightjar.skyway.replica.ReplicaService;
 import com.nightjar.skyway.replica.ResponseHandler;
+import com.nightjar.skyway.replica.ResponseHandlers;
 import com.nightjar.skyway.replica.Submission;
 import java.util.Collections;
 import java.util.Iterator;
@@ -69,9 +70,38 @@ public final class ReplicaCalls {
     this.scheduler = scheduler;
   }
 
-  public CompletableFuture<Acknowledgement> submitPlan(Submission submission, Executor executor) {
-    Call<Acknowledgement> call = new Call<>(executor);
-    replica.submitPlan(submission, call);
+  /** Returns the highest position that the deadline of {@code context} permits. */
+  public long getLastPosition(RequestContext context) {
+    return context
+        .requireWrite()
+        .getDeadline()
+        .getLastPosition(replica.getClockPosition(), replica.getServiceMicros(), System.nanoTime());
+  }
+
+  /** Records in the request's {@link WriteAttempt} whether the plan may be saved. */
+  public CompletableFuture<Acknowledgement> submitPlan(
+      RequestContext context, Submission submission) {
+    WriteAttempt write = context.requireWrite();
+    Call<Acknowledgement> call = new Call<>(context.executor());
+    // A new attempt is stamped above the session, so a lower verdict is an earlier request's.
+    long session = submission.session();
+    boolean isDryRun = submission.until() == Positions.ORIGIN;
+    write.startSubmission();
+    replica.submitPlan(
+        submission,
+        ResponseHandlers.createHandler(
+            result -> {
+              if (isDryRun || (result.verdict() != null && result.position() <= session)) {
+                write.discardSubmission();
+              }
+              call.onResult(result);
+            },
+            error -> {
+              if (error.getCode() != ErrorCode.OUTCOME_UNKNOWN) {
+                write.discardSubmission();
+              }
+              call.onError(error);
+            }));
     return call;
   }
 

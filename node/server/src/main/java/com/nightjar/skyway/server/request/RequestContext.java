@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param responseLease holds the memory of the answer, and is closed once that is sent or the
  *     client has left. It is null for work without a client
  * @param isResent whether the request states that a salvage has lost its plan
+ * @param write is null unless the request is a {@link WriteCall}
  */
 public record RequestContext(
     Caller caller,
@@ -33,8 +34,10 @@ public record RequestContext(
     String account,
     long arrivalNanos,
     BufferBudget.@Nullable Lease responseLease,
-    boolean isResent) {
-  /** Creates the context of work that starts now. */
+    boolean isResent,
+    @Nullable WriteAttempt write) {
+
+  /** Creates the context of a read that starts now. A write needs {@link #createStep}. */
   public RequestContext(
       Caller caller, long session, Executor executor, Consistency consistency, String account) {
     this(
@@ -45,11 +48,19 @@ public record RequestContext(
         account,
         System.nanoTime(),
         null,
-        /* isResent= */ false);
+        /* isResent= */ false,
+        null);
   }
 
+  /** Creates the context of a write that has no client. */
   public RequestContext(Caller caller, long session, Executor executor, long arrivalNanos) {
-    this(caller, session, executor, arrivalNanos, null);
+    this(
+        caller,
+        session,
+        executor,
+        arrivalNanos,
+        null,
+        new WriteAttempt(RequestDeadline.ofArrival(arrivalNanos)));
   }
 
   public RequestContext(
@@ -57,7 +68,8 @@ public record RequestContext(
       long session,
       Executor executor,
       long arrivalNanos,
-      BufferBudget.@Nullable Lease responseLease) {
+      BufferBudget.@Nullable Lease responseLease,
+      @Nullable WriteAttempt write) {
     this(
         caller,
         session,
@@ -66,7 +78,8 @@ public record RequestContext(
         getAccount(caller),
         arrivalNanos,
         responseLease,
-        /* isResent= */ false);
+        /* isResent= */ false,
+        write);
   }
 
   public static String getAccount(Caller caller) {
@@ -75,7 +88,15 @@ public record RequestContext(
 
   public RequestContext withConsistency(Consistency newConsistency) {
     return new RequestContext(
-        caller, session, executor, newConsistency, account, arrivalNanos, responseLease, isResent);
+        caller,
+        session,
+        executor,
+        newConsistency,
+        account,
+        arrivalNanos,
+        responseLease,
+        isResent,
+        write);
   }
 
   public RequestContext withResent(boolean newIsResent) {
@@ -89,12 +110,56 @@ public record RequestContext(
             account,
             arrivalNanos,
             responseLease,
-            newIsResent);
+            newIsResent,
+            write);
   }
 
   public RequestContext withSession(long newSession) {
     return new RequestContext(
-        caller, newSession, executor, consistency, account, arrivalNanos, responseLease, isResent);
+        caller,
+        newSession,
+        executor,
+        consistency,
+        account,
+        arrivalNanos,
+        responseLease,
+        isResent,
+        write);
+  }
+
+  /**
+   * Returns the context of a step of this request whose waits count from now, and which is no part
+   * of its answer. The step keeps the request's deadline.
+   */
+  public RequestContext createStep(Caller newCaller, long newSession, Executor newExecutor) {
+    return new RequestContext(
+        newCaller,
+        newSession,
+        newExecutor,
+        Consistency.DEFAULT,
+        account,
+        System.nanoTime(),
+        null,
+        isResent,
+        write);
+  }
+
+  /** Returns the context of one item of a batch, which may be refused while others are saved. */
+  public RequestContext createItem() {
+    return new RequestContext(
+        caller,
+        session,
+        executor,
+        consistency,
+        account,
+        arrivalNanos,
+        responseLease,
+        isResent,
+        requireWrite().createItem());
+  }
+
+  public WriteAttempt requireWrite() {
+    return Objects.requireNonNull(write, "the context belongs to no WriteCall");
   }
 
   /** Returns what is left of {@code waitMillis}, counted from the request's arrival. */

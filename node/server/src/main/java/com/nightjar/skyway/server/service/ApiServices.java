@@ -27,6 +27,7 @@ import com.nightjar.skyway.server.read.AnalysisService;
 import com.nightjar.skyway.server.read.ListingService;
 import com.nightjar.skyway.server.read.ReadService;
 import com.nightjar.skyway.server.read.ResponseBudget;
+import com.nightjar.skyway.server.request.DeadlineService;
 import com.nightjar.skyway.server.request.ReadScheduler;
 import com.nightjar.skyway.server.request.RefusalGuard;
 import com.nightjar.skyway.server.request.ReplicaCalls;
@@ -49,6 +50,7 @@ public record ApiServices(
     ApiConfig config,
     ReplicaService replica,
     RefusalGuard refusals,
+    DeadlineService deadlines,
     AdmissionGate admission,
     OpenRequests openRequests,
     SubmissionMetrics submissions,
@@ -150,6 +152,7 @@ public record ApiServices(
                 securityWorkers,
                 issuerWorkers),
             schedulerThread),
+        new DeadlineService(replica),
         admission,
         new OpenRequests(),
         submissions,
@@ -220,6 +223,7 @@ public record ApiServices(
   public void close() {
     statuses.close();
     usage.close();
+    deadlines.close();
     schedulerThread.shutdownNow();
     workers.close();
     analysisWorkers.close();

@@ -106,7 +106,8 @@ final class ApiEventLoopsTest {
       ApiEventLoops loops = new ApiEventLoops(LOOP_COUNT, port, new ConnectionLimit(4), () -> {});
       List<Socket> sockets = new ArrayList<>();
       try (var _ =
-          new GrpcServer(services, loops, loops.trackGrpcConnections(Duration.ofMinutes(1)))) {
+          new GrpcServer(
+              services, loops, loops.trackGrpcConnections(Duration.ofMinutes(1), () -> {}))) {
         for (int count = 0; count < 3; count++) {
           sockets.add(new Socket(TestServer.HOST, port));
           assertAccepted(sockets.getLast());

@@ -158,7 +158,8 @@ final class BufferLimitsTest {
   void countsNoPartOfAnAnswerAgainstItsRemainder() {
     try (ApiServices services = server.createServices()) {
       BufferBudget.Lease lease = services.bufferBudget().createLease();
-      RequestContext context = new RequestContext(Caller.UNRESTRICTED, 0, Runnable::run, 0, lease);
+      RequestContext context =
+          new RequestContext(Caller.UNRESTRICTED, 0, Runnable::run, 0, lease, null);
       OccupancyAnswer answer = new OccupancyAnswer(List.of(), AppliedSet.of(0));
       lease.reserveResponse(context.account(), 150 << 20);
 

@@ -22,6 +22,8 @@ import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.server.flight.CoordinateFields;
 import com.nightjar.skyway.server.flight.FlightRequest;
 import com.nightjar.skyway.server.request.RequestContext;
+import com.nightjar.skyway.server.request.RequestDeadline;
+import com.nightjar.skyway.server.request.WriteAttempt;
 import com.nightjar.skyway.server.security.Caller;
 import com.nightjar.skyway.server.service.ApiServices;
 import java.lang.management.ManagementFactory;
@@ -166,7 +168,12 @@ class DelayedFilingTest {
     // The request's wait for verdicts is already over.
     RequestContext context =
         new RequestContext(
-            Caller.UNRESTRICTED, 0, Runnable::run, System.nanoTime() - TimeUnit.MINUTES.toNanos(2));
+            Caller.UNRESTRICTED,
+            0,
+            Runnable::run,
+            System.nanoTime() - TimeUnit.MINUTES.toNanos(2),
+            null,
+            new WriteAttempt(RequestDeadline.ofArrival(System.nanoTime())));
     FlightRequest request = FlightRequest.of(FLIGHT, new CoordinateFields());
     ApiServices services = server.createServices();
     try {

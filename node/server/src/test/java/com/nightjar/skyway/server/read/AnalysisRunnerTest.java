@@ -29,7 +29,7 @@ final class AnalysisRunnerTest {
               new RequestContext(Caller.UNRESTRICTED, 0, thread, 0), () -> input, String::length);
       var second =
           runner.runAnalysis(
-              new RequestContext(Caller.UNRESTRICTED, 0, thread, 0, lease),
+              new RequestContext(Caller.UNRESTRICTED, 0, thread, 0, lease, null),
               () -> CompletableFuture.completedFuture("b"),
               String::length);
       var otherOperatorResult =

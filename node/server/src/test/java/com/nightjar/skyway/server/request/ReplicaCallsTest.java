@@ -131,7 +131,8 @@ final class ReplicaCallsTest {
               for (int count = 0; count < 129; count++) {
                 calls
                     .readDecidedPlans(
-                        new RequestContext(Caller.UNRESTRICTED, 0, thread, 0, budget.createLease()),
+                        new RequestContext(
+                            Caller.UNRESTRICTED, 0, thread, 0, budget.createLease(), null),
                         List.of(PLAN.id()),
                         ReadBound.NONE)
                     .join();

@@ -1,0 +1,57 @@
+package com.nightjar.skyway.server.request;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+final class PauseDetectorTest {
+
+  private static final long PAUSE_NANOS = Duration.ofSeconds(70).toNanos();
+
+  private long nowNanos;
+  private final PauseDetector detector = new PauseDetector(() -> nowNanos);
+
+  @Test
+  void datesRequestsToStartOfPauseUntilSocketsAreDrained() {
+    pollClock(5, /* hasUnreadInput= */ true);
+    long pauseNanos = nowNanos;
+    assertThat(detector.getEarliestArrivalNanos()).isEqualTo(nowNanos);
+
+    nowNanos += PAUSE_NANOS;
+    assertThat(detector.getEarliestArrivalNanos()).as("before the next poll").isEqualTo(pauseNanos);
+    pollClock(50, /* hasUnreadInput= */ true);
+    pollClock(19, /* hasUnreadInput= */ false);
+    assertThat(detector.getEarliestArrivalNanos()).isEqualTo(pauseNanos);
+    pollClock(1, /* hasUnreadInput= */ false);
+    assertThat(detector.getEarliestArrivalNanos()).isEqualTo(nowNanos);
+  }
+
+  @Test
+  void joinsPausesThatLeaveNoTimeToDrain() {
+    nowNanos += PAUSE_NANOS;
+    pollClock(3, /* hasUnreadInput= */ false);
+    nowNanos += PAUSE_NANOS;
+    pollClock(3, /* hasUnreadInput= */ false);
+
+    assertThat(detector.getEarliestArrivalNanos()).isZero();
+  }
+
+  @Test
+  void endsDrainOfNodeThatAlwaysHasUnreadInput() {
+    nowNanos += PAUSE_NANOS;
+    pollClock(200, /* hasUnreadInput= */ true);
+
+    assertThat(detector.getEarliestArrivalNanos()).isEqualTo(nowNanos);
+  }
+
+  private void pollClock(int pollCount, boolean hasUnreadInput) {
+    for (int index = 0; index < pollCount; index++) {
+      nowNanos += PauseDetector.POLL_INTERVAL.toNanos();
+      if (hasUnreadInput) {
+        detector.recordUnreadInput();
+      }
+      detector.pollClock();
+    }
+  }
+}

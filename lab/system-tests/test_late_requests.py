@@ -90,7 +90,11 @@ def create_writes(cluster, label, cell):
 
     west = 10 + next(ZONE_INDEXES) / 10
     outline = [[west, 50], [west + 0.003, 50], [west + 0.003, 50.003], [west, 50.003], [west, 50]]
-    zone = {"type": "Feature", "properties": {"name": "zone"}, "geometry": {"type": "Polygon", "coordinates": [outline]}}
+    zone = {
+        "type": "Feature",
+        "properties": {"name": "zone"},
+        "geometry": {"type": "Polygon", "coordinates": [outline]},
+    }
     sync = {"operator": "acme", "source": label, "zones": {"type": "FeatureCollection", "features": [zone]}}
     message = encode_field(1, "acme") + encode_field(2, label) + encode_field(3, json.dumps(sync["zones"]))
     writes.append(Write("/v1/zones/sync", sync, "SyncZones", message))

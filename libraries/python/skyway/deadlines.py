@@ -1,4 +1,4 @@
-"""Derives the deadlines of writes from the service time, so this machine's wall clock has no influence."""
+"""Derives the deadlines of writes from the service time, because this machine's wall clock may be wrong."""
 
 import time
 
@@ -20,10 +20,8 @@ class DeadlineClock:
     def needs_sample(self) -> bool:
         return self._sample is None or time.monotonic() - self._sample[1] > MAX_SAMPLE_AGE_SECONDS
 
-    def create_headers(self, timeout_seconds: float) -> dict[str, str]:
-        """Returns the header with the service time `timeout_seconds` from now, if a node has stated a time."""
-        if self._sample is None:
-            return {}
-        service_seconds, receipt_time = self._sample
+    def get_deadline_millis(self, timeout_seconds: float) -> int:
+        """Returns the service time `timeout_seconds` from now. Until a node states one, the wall clock stands in."""
+        service_seconds, receipt_time = self._sample or (time.time(), time.monotonic())
         deadline = service_seconds + time.monotonic() - receipt_time + min(timeout_seconds, MAX_TIMEOUT_SECONDS)
-        return {"Skyway-Deadline": str(int(deadline * 1000))}
+        return int(deadline * 1000)

@@ -134,8 +134,12 @@ class RequestSender:
                 self.session = ""
 
     def _sample_service_time(self, endpoint: str, timeout_seconds: float) -> None:
-        """A node that does not vote has only its own clock."""
-        match self._send_attempt(endpoint, Request("/v1/recovery"), "", timeout_seconds).answer:
+        """A node that does not vote has only its own clock. A gateway may refuse or drop this request alone."""
+        try:
+            answer = self._send_attempt(endpoint, Request("/v1/recovery"), "", timeout_seconds).answer
+        except (httpx.ReadError, httpx.RemoteProtocolError):
+            return
+        match answer:
             case {"voting": True, "service_time": str(service_time)}:
                 self._clock.record_time(datetime.fromisoformat(service_time).timestamp())
             case {"voting": False}:
@@ -153,7 +157,7 @@ class RequestSender:
         if session and not request.is_stream:
             headers["Skyway-Session"] = session
         if request.is_write:
-            headers |= self._clock.create_headers(timeout_seconds)
+            headers["Skyway-Deadline"] = str(self._clock.get_deadline_millis(timeout_seconds))
         message = self.http.build_request(
             "GET" if request.body is None else "POST",
             endpoint + request.path,

@@ -1,0 +1,20 @@
+# A request takes effect minutes after its client has given up
+
+Reports: v4 clients 3, history 3, limits 3, lead L10, and the deadline's part of clients 1 and history 5
+Status: fixed
+
+Independent testers (models) found that the manual's crash recovery booked 8 of 8 orders twice after a node's pause of 65 s, that about 55 of 120 sampled delayed orders were filed over a minute after their
+batch, and that an abandoned sync cancelled a newer closure after a pause of 6 s.
+
+**Cause.** A submission had no age. A resumed node read old requests from its sockets and forwarded them to healthy shards, a sequencer stamped a forwarded proposal of any age, and rounds of delayed
+flights queued without a bound.
+
+**Fix.** Each attempt has a deadline, which every copy carries as a position; see [request-deadlines.md](request-deadlines.md). The planner drops an expired order before it searches for a delay.
+A request that is still within its deadline can be overtaken, as in history 5, so closures and syncs need their own condition too.
+
+**Tests.** `test_late_requests.py` holds each of ten writes, over HTTP and gRPC, in a paused node, before the node, across a downtime and across `confirm-time`, and then shows that the same request saves a
+plan when it is in time. It also runs Python and `submit` with clocks 10 minutes wrong through a proxy. `WriteAttemptTest`, `ProposalRetryTest`, `PauseDetectorTest`, `RequestDeadlineTest` and
+`DeadlineClockTest` have the single rules.
+
+**Cost.** A sync or a backlog that needs over 45 s, or longer than its client's attempt, ends with 504, and continues when it is sent again. After a pause of over 43 s a node refuses writes without a
+deadline for about 2 s. The Python client makes one more request before its first write.

@@ -49,6 +49,6 @@ adds about 0.2 s. The remainder is the search, which takes one order at a time.
 
 - The search was expected to dominate a batch. It was the lookup, which the scheduler charged 242 × 50 µs, or 12 ms for each order.
 - Alternatives over 1,800 slots still build and hash each skipped candidate, which is the 3.9 s above.
-- The table knows a cap only where a triple is occupied, and no noise. Under such a cap a round chooses too many, and the losers join the next round.
+- The table knows a cap only where a triple is occupied, and no noise. [Probes of the summed load](bug-batch-excludes-flight-that-fits.md) check those.
 - Orders at different nodes, or of different operators, still race, but once for each round.
 - Rates of 4 m/s up and 3 m/s down let 105 orders fit instead of 65.

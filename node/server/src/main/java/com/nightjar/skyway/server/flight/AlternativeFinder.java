@@ -6,6 +6,7 @@ import com.nightjar.skyway.api.CheckAnswer;
 import com.nightjar.skyway.api.Consistency;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.AirspaceRules;
+import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
@@ -149,6 +150,27 @@ final class AlternativeFinder {
                   airspace.get(), replica, context, bound, table, createDryRun, onVerdict)
               .findFirstAdmitted(flight, candidates);
         });
+  }
+
+  /** Dry-runs {@code probes}, which have no targets, and yields the conflicts of those excluded. */
+  CompletableFuture<List<Conflict>> findConflicts(RequestContext context, List<Plan> probes) {
+    if (probes.isEmpty()) {
+      return CompletableFuture.completedFuture(List.of());
+    }
+    List<Query.DryRun> dryRuns =
+        probes.stream()
+            .map(probe ->
+                plans
+                    .getDryRuns()
+                    .createDryRun(probe, PlanCodec.encodePlan(probe, airspace.get()), List.of()))
+            .toList();
+    return replica
+        .runBatch(context, dryRuns, context.getBound())
+        .thenApply(results ->
+            results.stream()
+                .map(result -> result.value().conflict())
+                .filter(Objects::nonNull)
+                .toList());
   }
 
   /**

@@ -1,5 +1,8 @@
 package com.nightjar.skyway.server.flight;
 
+import static java.util.function.Predicate.not;
+
+import com.nightjar.skyway.api.AlternativesAnswer.Alternative;
 import com.nightjar.skyway.api.Consistency;
 import com.nightjar.skyway.api.FlightBatchAnswer;
 import com.nightjar.skyway.model.CellSet;
@@ -11,10 +14,12 @@ import com.nightjar.skyway.server.request.Futures;
 import com.nightjar.skyway.server.request.RequestContext;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.LongHashSet;
@@ -113,9 +118,6 @@ final class DelayPlanner {
     /** Yields a session that covers the round's plans. */
     private final CompletableFuture<Long> end = new CompletableFuture<>();
 
-    /** Copies of one request share their entry. */
-    private final Map<Plan, Integer> indexByFlight = new HashMap<>();
-
     private Window window;
     private boolean hasStarted;
 
@@ -136,20 +138,60 @@ final class DelayPlanner {
               Math.max(window.endNanos(), orderWindow.endNanos()));
     }
 
-    /**
-     * Each flight files its next candidate before the chosen one. So the flights whose next
-     * candidate fits are chosen and filed first, and then exclude the next candidates of the rest.
-     */
     CompletableFuture<Long> fileOrders(long session) {
       synchronized (DelayPlanner.this) {
         hasStarted = true;
       }
-      LoadTable table = finder.createLoadTable(window);
-      return chooseDelays(table, session, /* isNextCandidate= */ true)
-          .thenCompose(_ -> chooseDelays(table, session, /* isNextCandidate= */ false))
+      return new Pass(orders, window, session).fileOrders();
+    }
+  }
+
+  /**
+   * One choice of delays for the remaining orders of a round. A flight that gets none is filed as
+   * excluded only by a pass that has chosen nothing, so that only saved flights displace it.
+   */
+  private final class Pass {
+    private final List<Order> orders;
+    private final Window window;
+    private final long session;
+    private final LoadTable table;
+
+    /** Copies of one request share their entry. */
+    private final Map<Plan, Integer> indexByFlight = new HashMap<>();
+
+    /** The flights whose shortest delay depends on the verdicts of the chosen ones. */
+    private final Set<Plan> deferredFlights = new HashSet<>();
+
+    Pass(List<Order> orders, Window window, long session) {
+      this.orders = orders;
+      this.window = window;
+      this.session = session;
+      table = finder.createLoadTable(window);
+    }
+
+    /**
+     * Each flight files its next candidate before the chosen one. So the flights whose next
+     * candidate fits are chosen and filed first, and then exclude the next candidates of the rest.
+     */
+    CompletableFuture<Long> fileOrders() {
+      return chooseDelays(/* isNextCandidate= */ true)
+          .thenCompose(_ -> chooseDelays(/* isNextCandidate= */ false))
           .thenCompose(_ -> releaseOrders(orders.stream().filter(this::hasNextCandidate).toList()))
-          .thenCompose(_ -> releaseOrders(orders))
-          .thenApply(ownSession -> Math.max(session, ownSession));
+          .thenCompose(_ -> releaseOrders(orders.stream().filter(this::isSettled).toList()))
+          .thenCompose(ownSession -> {
+            List<Order> remaining = orders.stream().filter(not(this::isSettled)).toList();
+            long newSession = Math.max(session, ownSession);
+            return remaining.isEmpty()
+                ? CompletableFuture.completedFuture(newSession)
+                : new Pass(remaining, window, newSession).fileOrders();
+          });
+    }
+
+    private boolean isSettled(Order order) {
+      return indexByFlight.isEmpty()
+          || order.indexes().isEmpty()
+          || order.choice().isDone()
+          || findChoice(order).isPresent();
     }
 
     private boolean hasNextCandidate(Order order) {
@@ -166,24 +208,29 @@ final class DelayPlanner {
       return awaitFilings(selected);
     }
 
-    private CompletableFuture<Boolean> chooseDelays(
-        LoadTable table, long session, boolean isNextCandidate) {
+    private CompletableFuture<Boolean> chooseDelays(boolean isNextCandidate) {
       return Futures.visitAll(
           orders.iterator(),
           order ->
               CompletableFuture.allOf()
-                  .thenCompose(_ -> chooseDelay(order, table, session, isNextCandidate))
+                  .thenCompose(_ ->
+                      chooseDelay(
+                          order,
+                          order.indexes().stream()
+                              .filter(index -> (index == order.nextIndex()) == isNextCandidate)
+                              .toList()))
                   .exceptionally(order.choice()::completeExceptionally)
                   .thenApply(_ -> true));
     }
 
-    private CompletableFuture<Boolean> chooseDelay(
-        Order order, LoadTable table, long session, boolean isNextCandidate) {
-      if (order.choice().isDone() || findChoice(order).isPresent()) {
+    private CompletableFuture<Boolean> chooseDelay(Order order, List<Integer> indexes) {
+      DelayCandidates candidates = order.candidates();
+      if (order.choice().isDone()
+          || findChoice(order).isPresent()
+          || deferredFlights.contains(candidates.getFlight())) {
         return CompletableFuture.completedFuture(true);
       }
       order.context().requireWrite().requireUnexpired();
-      DelayCandidates candidates = order.candidates();
       RequestContext context =
           order
               .context()
@@ -193,21 +240,34 @@ final class DelayPlanner {
           .findFirstAdmitted(
               context,
               candidates.getFlight(),
-              order.indexes().stream()
-                  .filter(index -> (index == order.nextIndex()) == isNextCandidate)
-                  .map(candidates::createCandidate),
+              indexes.stream().map(candidates::createCandidate),
               context.getBound(),
               table,
               (_, _) -> {})
-          .thenApply(found -> {
-            if (found != null) {
-              indexByFlight.put(candidates.getFlight(), candidates.getIndex(found));
-              if (orders.size() > 1) {
-                table.addChosenFlight(found.plan());
-              }
-            }
-            return true;
-          });
+          .thenCompose(found ->
+              found == null
+                  ? CompletableFuture.completedFuture(true)
+                  : new JointCheck(finder, context, table, found.plan())
+                      .checkFlight()
+                      .thenCompose(result -> handleCheck(order, indexes, found, result)));
+    }
+
+    private CompletableFuture<Boolean> handleCheck(
+        Order order, List<Integer> indexes, Alternative found, JointCheck.Result result) {
+      int index = order.candidates().getIndex(found);
+      switch (result) {
+        case FITS -> {
+          indexByFlight.put(order.candidates().getFlight(), index);
+          if (orders.size() > 1) {
+            table.addChosenFlight(found.plan());
+          }
+        }
+        case UNDETERMINED -> deferredFlights.add(order.candidates().getFlight());
+        case CONFLICTS -> {
+          return chooseDelay(order, indexes.subList(indexes.indexOf(index) + 1, indexes.size()));
+        }
+      }
+      return CompletableFuture.completedFuture(true);
     }
   }
 }

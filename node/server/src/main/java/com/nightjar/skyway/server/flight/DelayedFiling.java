@@ -99,23 +99,57 @@ final class DelayedFiling {
         .thenCompose(lookup -> {
           context = context.withSession(Math.max(context.session(), lookup.through()));
           savedIndexes = Set.copyOf(lookup.planByIndex().keySet());
-          successorIndex = findOutcome(lookup);
-          return Futures.repeatStep(this::submitNextCandidate);
+          successorIndex = findAdmittedIndex(lookup);
+          return Futures.visitAll(
+              listForeignSuccessors(lookup).iterator(), this::submitForeignSuccessor);
         })
+        .thenCompose(_ ->
+            lastResponse == null
+                ? Futures.repeatStep(this::submitNextCandidate)
+                : CompletableFuture.completedFuture(false))
         .whenComplete((_, _) -> filing.complete(context.session()))
         .thenApply(_ -> Objects.requireNonNull(lastResponse));
   }
 
-  /** Returns the admitted candidate, or else the last one if it was saved outside a sequence. */
-  private @Nullable Integer findOutcome(DelayCandidates.Lookup lookup) {
+  private static @Nullable Integer findAdmittedIndex(DelayCandidates.Lookup lookup) {
     return lookup.planByIndex().entrySet().stream()
         .filter(entry -> entry.getValue().verdict().status() == Status.ADMITTED)
         .min(Comparator.comparingLong(entry -> entry.getValue().position()))
         .map(Map.Entry::getKey)
-        .or(() ->
-            Optional.of(candidates.getLastIndex())
-                .filter(index -> savedIndexes.contains(index) && !savedIndexes.contains(0)))
         .orElse(null);
+  }
+
+  /**
+   * Before this sequence has begun, a saved candidate belongs to a request for the same flight with
+   * a later start. Returns the unsaved candidates that such plans name, which may still be booked.
+   */
+  private List<Integer> listForeignSuccessors(DelayCandidates.Lookup lookup) {
+    if (successorIndex != null || savedIndexes.contains(0)) {
+      return List.of();
+    }
+    return lookup.planByIndex().entrySet().stream()
+        .map(entry -> findNamedIndex(entry.getKey(), decodeAnnotations(entry.getValue())))
+        .filter(index -> index != null && !savedIndexes.contains(index))
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  /** Yields false if that books the flight. Otherwise it leaves no trace in this sequence. */
+  private CompletableFuture<Boolean> submitForeignSuccessor(int index) {
+    successorIndex = index;
+    return Futures.repeatStep(() ->
+            successorIndex == null
+                ? CompletableFuture.completedFuture(false)
+                : submitNextCandidate())
+        .thenApply(_ -> {
+          visitedIndexes.clear();
+          if (lastResponse != null
+              && Objects.requireNonNull(lastResponse.verdict()).status() != PlanStatus.ADMITTED) {
+            lastResponse = null;
+          }
+          return lastResponse == null;
+        });
   }
 
   /** Yields whether the sequence continues. */
@@ -224,8 +258,7 @@ final class DelayedFiling {
           if (saved == null) {
             throw replica.getArchivedRange().createError("plan " + verdict.id() + " is archived");
           }
-          return followAnnotation(
-              index, PlanCodec.decodeOptions(saved.plan().content()).annotations());
+          return followAnnotation(index, decodeAnnotations(saved));
         });
   }
 
@@ -251,9 +284,15 @@ final class DelayedFiling {
     if (shiftSeconds == null) {
       return true;
     }
-    Integer namedIndex = candidates.findIndex(candidates.getDelaySeconds(index) + shiftSeconds);
+    Integer namedIndex = findNamedIndex(index, annotations);
     successorIndex = namedIndex == null || visitedIndexes.get(namedIndex) ? null : namedIndex;
     return shiftSeconds != 0;
+  }
+
+  private @Nullable Integer findNamedIndex(int index, PlanAnnotations annotations) {
+    return annotations.retryShiftSeconds() instanceof Long shiftSeconds
+        ? candidates.findIndex(candidates.getDelaySeconds(index) + shiftSeconds)
+        : null;
   }
 
   /**
@@ -276,5 +315,9 @@ final class DelayedFiling {
       throw error;
     }
     return CompletableFuture.completedFuture(true);
+  }
+
+  private static PlanAnnotations decodeAnnotations(DecidedPlan saved) {
+    return PlanCodec.decodeOptions(saved.plan().content()).annotations();
   }
 }

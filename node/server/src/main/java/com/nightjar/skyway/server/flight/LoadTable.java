@@ -3,11 +3,14 @@ package com.nightjar.skyway.server.flight;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.AirspaceRules;
 import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.Conflict;
+import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.model.OccupancyEntry;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.ReservedIntervals;
+import com.nightjar.skyway.model.Rule;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadBound;
@@ -20,6 +23,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.LongHashSet;
 
 /**
  * The free capacity of some cells in a window, less that of the flights which a search has chosen.
@@ -37,7 +41,18 @@ final class LoadTable {
   private static final class CellLoad {
     final Long2LongHashMap freeUnits = new Long2LongHashMap(Long.MIN_VALUE);
     final Long2LongHashMap chosenUnits = new Long2LongHashMap(0);
+
+    /** The keys of these two are slots. */
+    final Long2LongHashMap chosenEnergy = new Long2LongHashMap(0);
+
+    final Long2LongHashMap minExcludedEnergy = new Long2LongHashMap(Long.MAX_VALUE);
     boolean isRead;
+  }
+
+  /** Gets a triple with the summed units there, and the summed noise energy of its cell. */
+  @FunctionalInterface
+  interface TripleVisitor {
+    void visitTriple(long cell, int layer, long slot, long units, long energy);
   }
 
   @FunctionalInterface
@@ -62,14 +77,16 @@ final class LoadTable {
 
   /** Returns whether {@code flight}, which has no targets, overloads a cell that has been read. */
   boolean excludesFlight(Plan flight) {
+    long energy = getEnergy(flight);
     TriplePredicate isOverloaded =
         (cell, load, key) -> {
           long freeUnits =
               load.freeUnits.containsKey(key)
                   ? load.freeUnits.get(key)
                   : rules.getCapacity(cell, key / Airspace.MAX_LAYER_COUNT, AirspaceRules.LATEST);
-          return (load.freeUnits.containsKey(key) || load.chosenUnits.containsKey(key))
-              && freeUnits - load.chosenUnits.get(key) < flight.units();
+          return energy >= load.minExcludedEnergy.get(key / Airspace.MAX_LAYER_COUNT)
+              || ((load.freeUnits.containsKey(key) || load.chosenUnits.containsKey(key))
+                  && freeUnits - load.chosenUnits.get(key) < flight.units());
         };
     return !findCells(flight, /* isRead= */ true, isOverloaded, 1).isEmpty();
   }
@@ -79,7 +96,9 @@ final class LoadTable {
     return findCells(
         flight,
         /* isRead= */ false,
-        (_, load, key) -> load.chosenUnits.containsKey(key),
+        (_, load, key) ->
+            load.chosenUnits.containsKey(key)
+                || load.minExcludedEnergy.containsKey(key / Airspace.MAX_LAYER_COUNT),
         countReadableCells());
   }
 
@@ -114,15 +133,68 @@ final class LoadTable {
 
   /** Counts {@code flight} as admitted. */
   void addChosenFlight(Plan flight) {
+    long energy = getEnergy(flight);
+    Long2ObjectHashMap<LongHashSet> slotsByCell = new Long2ObjectHashMap<>();
     ReservedIntervals.visitIntervals(
         flight.reservations(),
         airspace,
         (cell, layer, interval) -> {
-          long slot = airspace.getStartSlot(interval);
-          while (slot < airspace.getEndSlot(interval) && chosenTripleCount++ < MAX_TRIPLE_COUNT) {
-            getLoad(cell).chosenUnits.merge(getKey(slot++, layer), flight.units(), Long::sum);
+          LongHashSet slots = slotsByCell.computeIfAbsent(cell, (long _) -> new LongHashSet());
+          for (long slot = airspace.getStartSlot(interval);
+              slot < airspace.getEndSlot(interval) && chosenTripleCount++ < MAX_TRIPLE_COUNT;
+              slot++) {
+            CellLoad load = getLoad(cell);
+            load.chosenUnits.merge(getKey(slot, layer), flight.units(), Long::sum);
+            if (slots.add(slot) && energy > 0) {
+              load.chosenEnergy.merge(slot, energy, Long::sum);
+            }
           }
         });
+  }
+
+  /** Visits the triples that have not ended in which {@code flight} adds to a chosen one's load. */
+  void visitSharedTriples(Plan flight, TripleVisitor visitor) {
+    if (chosenTripleCount == 0) {
+      return;
+    }
+    long energy = getEnergy(flight);
+    long firstSlot = airspace.getStartSlot(TimeUnit.NANOSECONDS.toSeconds(replica.getTimeNanos()));
+    ReservedIntervals.visitIntervals(
+        flight.reservations(),
+        airspace,
+        (cell, layer, interval) -> {
+          if (loadByCell.get(cell) instanceof CellLoad load) {
+            for (long slot = Math.max(firstSlot, airspace.getStartSlot(interval));
+                slot < airspace.getEndSlot(interval);
+                slot++) {
+              long otherUnits = load.chosenUnits.get(getKey(slot, layer));
+              long otherEnergy = load.chosenEnergy.get(slot);
+              if (otherUnits > 0 || otherEnergy > 0) {
+                visitor.visitTriple(
+                    cell, layer, slot, otherUnits + flight.units(), otherEnergy + energy);
+              }
+            }
+          }
+        });
+  }
+
+  /** Records that {@code flight} does not fit beside the chosen flights at {@code conflict}. */
+  void addConflict(Plan flight, Conflict conflict) {
+    CellLoad load = getLoad(conflict.cell());
+    if (conflict.rule() == Rule.NOISE) {
+      load.minExcludedEnergy.merge(conflict.slot(), getEnergy(flight), Math::min);
+    } else if (conflict.rule() == Rule.CAPACITY) {
+      long key = getKey(conflict.slot(), conflict.layer());
+      load.freeUnits.merge(key, load.chosenUnits.get(key) + flight.units() - 1, Math::min);
+    }
+  }
+
+  Airspace getAirspace() {
+    return airspace;
+  }
+
+  private long getEnergy(Plan flight) {
+    return Noise.getEnergy(flight.getCountedNoiseDb(airspace));
   }
 
   private long countReadableCells() {

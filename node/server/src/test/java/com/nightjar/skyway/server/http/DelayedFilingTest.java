@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nightjar.skyway.api.AirspaceJson;
+import com.nightjar.skyway.api.CheckAnswer;
 import com.nightjar.skyway.api.FlightAnswer;
+import com.nightjar.skyway.api.FlightBatchAnswer;
 import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.ListingAnswer;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.FilingDeadline;
 import com.nightjar.skyway.model.Plan;
@@ -30,6 +33,7 @@ import java.lang.management.ManagementFactory;
 import java.net.http.HttpClient;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -197,6 +201,94 @@ class DelayedFilingTest {
         .isEqualTo(delayFlight(2));
     assertThat(sendFlight(FLIGHT, 240).parseSuccess(FlightAnswer.class).plan())
         .isEqualTo(delayFlight(2));
+  }
+
+  @Test
+  void excludedLastDelayHidesNoEarlierOne() throws Exception {
+    server.getReplica().savePlan(delayFlight(10).withReference("blocker"));
+    server.getReplica().savePlan(delayFlight(10));
+
+    assertThat(sendFlight(FLIGHT, 600).parseSuccess(FlightAnswer.class).plan()).isEqualTo(FLIGHT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"300, false", "600, false", "600, true"})
+  void earlierStartBooksNothingBesideAttemptOfLaterStart(int maxDelaySeconds, boolean isTaken)
+      throws Exception {
+    server.getReplica().savePlan(delayFlight(10).withReference("blocker"));
+    server.getReplica().delaySubmission(2);
+    assertThat(sendFlight(delayFlight(10), 600).getStatus()).isEqualTo(504);
+    if (isTaken) {
+      server.getReplica().savePlan(delayFlight(11).withReference("blocker"));
+    }
+
+    FlightAnswer answer = sendFlight(FLIGHT, maxDelaySeconds).parseSuccess(FlightAnswer.class);
+    server.getReplica().applyDelayedSubmission();
+
+    assertThat(answer.plan()).isEqualTo(delayFlight(isTaken ? 0 : 11));
+    assertThat(listAdmittedIds()).containsExactly(answer.verdict().id());
+  }
+
+  /** Whatever the order of the choices, no flight may remain that fits at a shorter delay. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
+  void batchUnderCapsLeavesNoShorterDelay(int seed) throws Exception {
+    Random random = new Random(seed);
+    Window hour =
+        Window.ofSeconds(
+            TestServer.WINDOW.getStartSeconds(), TestServer.WINDOW.getStartSeconds() + 3600);
+    CellSet hub = CellSet.of(TestServer.CELL);
+    List<Constraint> caps =
+        List.of(
+            new Constraint.NoiseCap(hour, hub, 70),
+            new Constraint.CapacityCap(hour, hub, 1, 3 + seed % 2));
+    server.getReplica().savePlan(Plan.ofConstraints("caa", "caps", caps));
+    server.getReplica().savePlan(createOrder("rival", 1, 64, 1));
+    List<Plan> orders =
+        IntStream.range(0, 16)
+            .mapToObj(index ->
+                createOrder(
+                    "order-" + index,
+                    1 + random.nextInt(4) / 3,
+                    List.of(50, 62, 65, 68, 68).get(random.nextInt(5)),
+                    0))
+            .toList();
+
+    FlightBatchAnswer batch =
+        client
+            .sendPost(
+                "/v1/flights/batch?max_delay_seconds=300",
+                ResponseJson.formatResponse(
+                    Map.of("flights", orders.stream().map(plan -> Map.of("plan", plan)).toList())))
+            .parseSuccess(FlightBatchAnswer.class);
+
+    for (FlightAnswer result :
+        batch.results().stream().map(FlightBatchAnswer.Result::flight).toList()) {
+      long slotCount =
+          result.delaySeconds() / 60 + (result.verdict().status() == PlanStatus.ADMITTED ? 0 : 1);
+      for (int slot = 0; slot < slotCount; slot++) {
+        Plan probe = createOrder("probe", result.plan().units(), result.plan().noiseDb(), slot);
+        assertThat(
+                client
+                    .sendPost("/v1/plans/check", ResponseJson.formatResponse(probe))
+                    .parseSuccess(CheckAnswer.class)
+                    .status())
+            .as("%s in slot %d", result.plan().reference(), slot)
+            .isEqualTo(PlanStatus.EXCLUDED);
+      }
+    }
+  }
+
+  private static Plan createOrder(String reference, int units, int noiseDb, int slotCount) {
+    return new Plan(
+        "acme",
+        reference,
+        units,
+        noiseDb,
+        false,
+        delayFlight(slotCount).reservations(),
+        List.of(),
+        List.of());
   }
 
   @Test

@@ -269,7 +269,15 @@ public record Plan(
     return options.contingencyFor() != null;
   }
 
-  /** A flight, or its declared overstay, is private and needs scope plans. */
+  /**
+   * Returns whether other operators see neither the plan's id nor its labels. A release that leaves
+   * only a flight's constraints still has the flight's labels.
+   */
+  public boolean isPrivate() {
+    return isFlight() || options.amendment() != null;
+  }
+
+  /** A flight, or its declared overstay, needs scope plans. */
   public boolean isFlight() {
     return !reservations.isEmpty() || isContingency();
   }

@@ -122,6 +122,6 @@ final class CoreInspector {
 
   private static boolean isOtherOperatorFlight(DecidedPlan member, String operator) {
     Plan plan = member.plan().decodePlan();
-    return plan.isFlight() && !plan.operator().equals(operator);
+    return plan.isPrivate() && !plan.operator().equals(operator);
   }
 }

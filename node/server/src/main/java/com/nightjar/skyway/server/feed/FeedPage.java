@@ -173,7 +173,7 @@ final class FeedPage {
             Futures.visitAll(
                 found.iterator(),
                 closure -> {
-                  PlanId publicId = closure.plan().decodePlan().isFlight() ? PlanId.REDACTED : id;
+                  PlanId publicId = closure.plan().decodePlan().isPrivate() ? PlanId.REDACTED : id;
                   return closures.visitReopenedFlights(
                       context,
                       closure,

@@ -51,7 +51,7 @@ public final class Disclosure {
   }
 
   public static boolean isIdVisible(Caller caller, DecidedPlan plan) {
-    return caller.mayRead(plan) || !plan.plan().decodePlan().isFlight();
+    return caller.mayRead(plan) || !plan.plan().decodePlan().isPrivate();
   }
 
   /** Returns the verdict with {@link PlanId#REDACTED} for each core member that is not visible. */
@@ -181,11 +181,11 @@ public final class Disclosure {
 
   private EncodedPlan encodePublicPart(Caller caller, EncodedPlan encoded) {
     Plan plan = encoded.decodePlan();
-    boolean isFlight = plan.isFlight();
+    boolean isPrivate = plan.isPrivate();
     Plan publicPart =
         new Plan(
-            isFlight ? PlanId.REDACTED.toString() : plan.operator(),
-            isFlight ? PlanId.REDACTED.toString() : plan.reference(),
+            isPrivate ? PlanId.REDACTED.toString() : plan.operator(),
+            isPrivate ? PlanId.REDACTED.toString() : plan.reference(),
             1,
             Noise.UNSTATED,
             false,
@@ -200,7 +200,7 @@ public final class Disclosure {
                         permits.bindsEmergencies())),
             plan.constraints().isEmpty() ? List.of(PlanId.REDACTED) : List.of());
     return new EncodedPlan(
-        isFlight ? PlanId.REDACTED : encoded.id(),
+        isPrivate ? PlanId.REDACTED : encoded.id(),
         PlanCodec.encodePlan(publicPart, airspace.get()).content(),
         encoded.clockOffsetMicros());
   }

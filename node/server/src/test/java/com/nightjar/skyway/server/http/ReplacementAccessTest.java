@@ -6,6 +6,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.ResponseJson;
+import com.nightjar.skyway.model.AmendRequest;
+import com.nightjar.skyway.model.Amendments;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.ErrorCode;
@@ -18,6 +20,7 @@ import com.nightjar.skyway.replica.ReadBound;
 import com.nightjar.skyway.server.security.Scope;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
@@ -143,6 +146,38 @@ final class ReplacementAccessTest {
     assertThat(acme.sendGet(target + "&near=" + id).response().body())
         .contains(id.toString())
         .isEqualTo(acme.sendGet(target).response().body());
+  }
+
+  @Test
+  void releaseThatLeavesOnlyFreezeKeepsLabelsPrivate() throws Exception {
+    TestClient owner = connectClient("acme", Scope.PLANS, Scope.CONSTRAINTS);
+    Plan flight =
+        FLIGHT
+            .withReference("secret")
+            .withEffects(
+                FLIGHT.reservations(),
+                List.of(new Constraint.Freeze(TestServer.WINDOW, CellSet.of(TestServer.CELL))),
+                List.of());
+    Instant asOf = Instant.ofEpochSecond(TestServer.WINDOW.getStartSeconds() - 600);
+    Plan release =
+        Amendments.applyRequest(
+            AmendRequest.ofRelease(asOf, asOf),
+            owner.submitPlan(flight).id(),
+            flight,
+            asOf,
+            TestServer.AIRSPACE);
+    PlanId releaseId = owner.submitPlan(release).id();
+    TestClient bolt = connectClient("bolt", Scope.PLANS);
+
+    for (TestClient.Reply reply :
+        List.of(
+            bolt.sendPost("/v1/active-plans", TestClient.AREA),
+            bolt.sendPost("/v1/occupancy", TestClient.AREA),
+            bolt.sendPost("/v1/plans/check", TestServer.createFlight("bolt", "b", 1)))) {
+      assertThat(reply.response().body())
+          .contains("redacted")
+          .doesNotContain("acme", "secret", releaseId.toString());
+    }
   }
 
   @Test

@@ -39,5 +39,5 @@ The Python client could not mark a flight as `resent` after a salvage; it now ha
 ## Limits
 
 - A closure's id is a hash of its content. An operator who knows the other fields can test a guess of the whole list.
-- An emergency may state a new exit at any time, so it can prolong its way out of a freeze that binds it.
+- An emergency could [prolong its exit](bug-emergency-prolongs-exit.md) until 0.5.0.
 - A zone that its publisher renames is a new zone without permits.

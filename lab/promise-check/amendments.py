@@ -87,14 +87,14 @@ class Version:
     def has_passed_take_off(self, now_seconds: float) -> bool:
         """Returns whether the last leg whose valid_from has passed has released a cell and layer."""
         end_by_key: dict[tuple[str, int], float] = {}
-        released_seconds, end_slot = math.inf, -1
+        released_seconds, leg_end = math.inf, -math.inf
         for reservation in sorted(self.route, key=lambda item: parse_seconds(item["start"])):
             start, end = parse_seconds(reservation["start"]), parse_seconds(reservation["end"])
-            if start // SLOT_SECONDS > end_slot:
+            if start - leg_end >= SLOT_SECONDS:
                 if start - CLEARANCE_LEAD_SECONDS >= now_seconds:
                     break
                 end_by_key, released_seconds = {}, math.inf
-            end_slot = max(end_slot, math.ceil(end / SLOT_SECONDS))
+            leg_end = max(leg_end, end)
             for key in itertools.product(list_representatives(reservation["cells"]), reservation["layers"]):
                 previous_end = end_by_key.get(key, end)
                 if start - previous_end >= SLOT_SECONDS:
@@ -103,9 +103,15 @@ class Version:
         return min([released_seconds, *end_by_key.values()]) <= now_seconds
 
     def is_late_request(self, request: Record, now_seconds: float) -> bool:
-        """Returns whether a shift or diversion was decided before this version's valid_from, which has passed."""
-        valid_from = get_start_seconds(self.content["reservations"]) - CLEARANCE_LEAD_SECONDS
-        return "release_after" not in request and parse_seconds(request["as_of"]) < valid_from < now_seconds
+        """Returns whether a shift or diversion was decided before a leg's valid_from, which has passed."""
+        leg_starts, leg_end = [], -math.inf
+        for reservation in sorted(self.content["reservations"], key=lambda item: parse_seconds(item["start"])):
+            if (start := parse_seconds(reservation["start"])) - leg_end >= SLOT_SECONDS:
+                leg_starts.append(start)
+            leg_end = max(leg_end, parse_seconds(reservation["end"]))
+        return "release_after" not in request and any(
+            parse_seconds(request["as_of"]) < start - CLEARANCE_LEAD_SECONDS < now_seconds for start in leg_starts
+        )
 
     def states_unflown_route(self, request: Record, now_seconds: float, tolerance_seconds: float = 0) -> bool:
         """Returns whether an advance beyond the time flown, or a diversion, begins over the tolerance before now."""

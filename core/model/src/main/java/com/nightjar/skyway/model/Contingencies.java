@@ -2,7 +2,6 @@ package com.nightjar.skyway.model;
 
 import java.time.Duration;
 import java.util.List;
-import org.agrona.collections.LongHashSet;
 
 /**
  * Declarations that an airborne flight has overstayed or strayed. One is a small freeze near the
@@ -15,7 +14,7 @@ public final class Contingencies {
   /** How many cells a declared cell may be from one of the flight's. */
   public static final int MAX_GRID_DISTANCE = 6;
 
-  /** How long after the end of a nearby reservation a declaration may end. */
+  /** How long after the end of a nearby reservation a declaration may be filed. */
   public static final Duration MAX_OVERSTAY = Duration.ofHours(1);
 
   /** How long before its window a declaration may be filed. */
@@ -41,8 +40,9 @@ public final class Contingencies {
     }
   }
 
-  /** Checks that {@code flight} has started, and is near the declaration in space and time. */
-  public static void validateFlight(Plan plan, Plan flight, boolean hasStarted, long nowNanos) {
+  /** Checks that the flight has started, and is near the declaration in space and time. */
+  public static void validateFlight(
+      Plan plan, RecentRoute route, boolean hasStarted, long nowNanos) {
     Constraint.Freeze freeze = getFreeze(plan);
     if (!hasStarted) {
       throw RequestException.createInvalid(
@@ -54,23 +54,14 @@ public final class Contingencies {
           "start of a contingency is %s, more than the limit of %d minutes ahead",
           PlanValidator.formatTime(freeze.window().startNanos()), MAX_LEAD.toMinutes());
     }
-    long endNanos = freeze.window().endNanos();
-    Window recentWindow = new Window(endNanos - MAX_OVERSTAY.toNanos(), endNanos);
-    LongHashSet recentCells = new LongHashSet();
-    for (Reservation reservation :
-        Amendments.clipReservations(flight.reservations(), recentWindow)) {
-      reservation.cells().stream().forEach(recentCells::add);
-    }
-    for (long cell : freeze.cells().stream().toArray()) {
-      if (Cells.H3.gridDisk(cell, MAX_GRID_DISTANCE).stream().noneMatch(recentCells::contains)) {
-        throw RequestException.createInvalid(
-            "cell %s of a contingency is more than the limit of %d cells from what its flight reserves in the %d minutes before its end",
-            Cells.formatCell(cell), MAX_GRID_DISTANCE, MAX_OVERSTAY.toMinutes());
-      }
+    if (route.findDistantCell() instanceof Long cell) {
+      throw RequestException.createInvalid(
+          "cell %s of a contingency is more than the limit of %d cells from its flight's route of the last %d minutes",
+          Cells.formatCell(cell), MAX_GRID_DISTANCE, MAX_OVERSTAY.toMinutes());
     }
   }
 
-  private static Constraint.Freeze getFreeze(Plan plan) {
+  static Constraint.Freeze getFreeze(Plan plan) {
     if (plan.reservations().isEmpty()
         && plan.constraints().size() == 1
         && plan.constraints().getFirst() instanceof Constraint.Freeze freeze

@@ -38,9 +38,23 @@ public record FilingDeadline(long unixMicros, Supplier<String> reason) {
    * that one of them already has may be of any age.
    */
   public static FilingDeadline of(Plan plan, List<Plan> targets, Airspace airspace) {
-    return createForWindows(
-        HeldConstraints.listNewWindows(plan, targets, airspace),
-        findNewFlightWindow(plan, targets, airspace));
+    List<Window> constraintWindows = HeldConstraints.listNewWindows(plan, targets, airspace);
+    Window newFlight = findNewFlightWindow(plan, targets, airspace);
+    return newFlight != null && isReleaseWithinRoute(plan, targets, airspace)
+        ? createForWindows(constraintWindows, null).limitAge(newFlight)
+        : createForWindows(constraintWindows, newFlight);
+  }
+
+  /** With an {@code as_of} before its target's, a release repeats slots that the target omits. */
+  private static boolean isReleaseWithinRoute(Plan plan, List<Plan> targets, Airspace airspace) {
+    return plan.options().amendment() instanceof Amendment amendment
+        && amendment.releaseAfterNanos() != null
+        && targets.stream()
+            .anyMatch(target ->
+                coversLoad(target, plan, airspace)
+                    && ReservedIntervals.findFirstNewSlot(
+                            plan.reservations(), Amendment.listRoute(target), airspace)
+                        .isEmpty());
   }
 
   /**

@@ -12,27 +12,26 @@ import org.jspecify.annotations.Nullable;
  * Finds when flights start. A flight counts as started from its {@link #getClearanceNanos clearance
  * time}, because it may then have been cleared and taken off. An amendment that was filed after its
  * target had started continues a flight in the air, whenever its own reservations begin. So the
- * search follows the targets of the same operator, which the caller reads: it calls {@link
- * #addTarget} for each {@link #findNextTarget}.
+ * search follows the targets of the same operator.
  */
-public final class FlightStarts {
+public final class FlightStarts implements VersionSearch {
   /** How long before its first reservation a flight can be cleared, and no longer withdrawn. */
   public static final Duration CLEARANCE_LEAD = Duration.ofSeconds(30);
 
-  /** A flight with more earlier plans counts as started, since it may be in the air. */
-  private static final int MAX_TARGET_COUNT = 1024;
-
-  /** The search for one flight. */
+  /** The search for one flight. It ends once the flight has started by {@code limitNanos}. */
   private static final class Search {
     final String operator;
-
+    final long limitNanos;
     long startNanos;
-    int targetCount;
 
-    Search(String operator, long startNanos) {
-
+    Search(String operator, long limitNanos, long startNanos) {
       this.operator = operator;
+      this.limitNanos = limitNanos;
       this.startNanos = startNanos;
+    }
+
+    boolean isComplete() {
+      return getClearanceNanos(startNanos) <= limitNanos;
     }
   }
 
@@ -42,7 +41,6 @@ public final class FlightStarts {
   private final Map<PlanId, Search> searchById = new HashMap<>();
   private final Deque<Target> unreadTargets = new ArrayDeque<>();
 
-  /** The search for a flight ends once it has started by {@code nowNanos}. */
   public FlightStarts(long nowNanos) {
     this.nowNanos = nowNanos;
   }
@@ -52,24 +50,37 @@ public final class FlightStarts {
     return startNanos - CLEARANCE_LEAD.toNanos();
   }
 
+  /** Adds a flight for {@link #hasStarted}. */
   public void addFlight(PlanId id, Plan plan, long filedMicros) {
+    addSearch(id, plan, filedMicros, nowNanos);
+  }
+
+  /**
+   * Adds a flight whose start becomes a deadline. Another node judges that by its own clock, so the
+   * search ends early only at a deadline that had passed when the flight was filed.
+   */
+  public void addFlightForDeadline(PlanId id, Plan plan, long filedMicros) {
+    addSearch(
+        id, plan, filedMicros, Math.min(nowNanos, TimeUnit.MICROSECONDS.toNanos(filedMicros)));
+  }
+
+  private void addSearch(PlanId id, Plan plan, long filedMicros, long limitNanos) {
     if (plan.findFlightStartNanos() instanceof Long startNanos) {
-      Search search = new Search(plan.operator(), startNanos);
+      Search search = new Search(plan.operator(), limitNanos, startNanos);
       searchById.put(id, search);
       enqueueTargets(search, plan, filedMicros);
     }
   }
 
-  /** Returns the plan to read next, or null once all starts are known. */
+  @Override
   public @Nullable PlanId findNextTarget() {
-    while (!unreadTargets.isEmpty()
-        && getClearanceNanos(unreadTargets.getFirst().search().startNanos) <= nowNanos) {
+    while (!unreadTargets.isEmpty() && unreadTargets.getFirst().search().isComplete()) {
       unreadTargets.removeFirst();
     }
     return unreadTargets.isEmpty() ? null : unreadTargets.getFirst().id();
   }
 
-  /** Adds the plan that {@link #findNextTarget} named. */
+  @Override
   public void addTarget(Plan plan, long filedMicros) {
     Target target = unreadTargets.removeFirst();
     Search search = target.search();
@@ -85,7 +96,7 @@ public final class FlightStarts {
     enqueueTargets(search, plan, filedMicros);
   }
 
-  /** Skips the plan that {@link #findNextTarget} named, which ended hours ago. */
+  @Override
   public void skipArchivedTarget() {
     unreadTargets.removeFirst();
   }
@@ -103,11 +114,6 @@ public final class FlightStarts {
 
   private void enqueueTargets(Search search, Plan plan, long filedMicros) {
     long filedNanos = TimeUnit.MICROSECONDS.toNanos(filedMicros);
-    search.targetCount += plan.replaces().size();
-    if (search.targetCount > MAX_TARGET_COUNT) {
-      search.startNanos = Math.min(search.startNanos, filedNanos);
-    } else {
-      plan.replaces().forEach(id -> unreadTargets.add(new Target(search, id, filedNanos)));
-    }
+    plan.replaces().forEach(id -> unreadTargets.add(new Target(search, id, filedNanos)));
   }
 }

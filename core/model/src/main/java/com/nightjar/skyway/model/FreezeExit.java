@@ -67,7 +67,6 @@ public record FreezeExit(long cell, int layer, long timeNanos, @Nullable Positio
       if (target.options().exit() instanceof FreezeExit earlier
           && !earlier.isStatedBy(plan)
           && !plan.reservations().isEmpty()
-          && !plan.isEmergency()
           && nowNanos < earlier.getExpiryNanos(airspace)) {
         throw RequestException.createInvalid(
             "a plan in replaces has the exit %s, expected the same exit in its amendments until %s; state a later position as exit.current",

@@ -5,7 +5,6 @@ import java.time.temporal.ChronoUnit;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -105,19 +104,16 @@ public final class StatedProgress {
   }
 
   /**
-   * A shift or diversion that was decided before the target could be cleared must not follow a
+   * A shift or diversion that was decided before a leg could be cleared must not follow that
    * clearance, or it would free the route that the aircraft then flies.
    */
   private void limitToClearanceTime() {
-    long clearanceNanos =
-        FlightStarts.getClearanceNanos(
-            Objects.requireNonNull(target.findFlightWindow()).startNanos());
-    if (amendment.asOfNanos() < clearanceNanos) {
-      limitDeadline(
-          clearanceNanos,
-          "the flight may have been cleared since %s, which is after as_of; if the change still applies, send it with a later as_of",
-          clearanceNanos);
-    }
+    TakeOffs.findNextClearanceNanos(target, amendment.asOfNanos(), airspace)
+        .ifPresent(clearanceNanos ->
+            limitDeadline(
+                clearanceNanos,
+                "the flight may have been cleared since %s, which is after as_of; if the change still applies, send it with a later as_of",
+                clearanceNanos));
   }
 
   /**

@@ -2,40 +2,63 @@ package com.nightjar.skyway.model;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
- * Finds whether a flight still holds the airspace of a take-off. No node knows whether the aircraft
- * has flown the passed part of its route, so only a complete route supports a clearance.
+ * The take-offs of a flight, one for each leg. A leg may have started from its {@link
+ * FlightStarts#getClearanceNanos clearance time}. That time is the deadline of each change that
+ * assumes otherwise, and the leg is cleared only by a read that covers it.
  */
 public final class TakeOffs {
   private TakeOffs() {}
 
-  /** Returns whether the current leg of {@code flight} has released a cell and layer. */
+  /**
+   * Returns whether the current leg of {@code flight} has released a cell and layer. No node knows
+   * whether the aircraft has flown the passed part, so only a complete leg supports a clearance.
+   */
   public static boolean hasPassed(Plan flight, long nowNanos, Airspace airspace) {
     List<Reservation> leg = findCurrentLeg(Amendment.listRoute(flight), nowNanos, airspace);
     return leg.stream().anyMatch(reservation -> reservation.window().endNanos() <= nowNanos)
         && ReservedIntervals.findFirstEndNanos(leg, airspace) <= nowNanos;
   }
 
-  /**
-   * Returns the last leg whose clearance time has passed, or else the first. A slot without a
-   * reservation separates two legs.
-   */
+  /** Returns the clearance time of the leg that a clearance at {@code nowNanos} is for. */
+  public static long findCurrentClearanceNanos(Plan flight, long nowNanos, Airspace airspace) {
+    return getClearanceNanos(findCurrentLeg(flight.reservations(), nowNanos, airspace));
+  }
+
+  /** Returns the first clearance time of {@code flight} after {@code timeNanos}. */
+  static OptionalLong findNextClearanceNanos(Plan flight, long timeNanos, Airspace airspace) {
+    return splitLegs(flight.reservations(), airspace).stream()
+        .mapToLong(TakeOffs::getClearanceNanos)
+        .filter(clearanceNanos -> clearanceNanos > timeNanos)
+        .findFirst();
+  }
+
+  /** Returns the last leg whose clearance time has passed, or else the first. */
   private static List<Reservation> findCurrentLeg(
       List<Reservation> route, long nowNanos, Airspace airspace) {
-    List<Reservation> leg = new ArrayList<>();
-    long endSlot = Long.MAX_VALUE;
+    return splitLegs(route, airspace).stream()
+        .reduce((earlier, later) -> getClearanceNanos(later) < nowNanos ? later : earlier)
+        .orElseThrow();
+  }
+
+  /** A stop lasts at least one slot, but need not be aligned, so that a shift keeps the legs. */
+  private static List<List<Reservation>> splitLegs(List<Reservation> route, Airspace airspace) {
+    long minStopNanos = airspace.getSlotStartNanos(1);
+    List<List<Reservation>> legs = new ArrayList<>();
+    long endNanos = 0;
     for (Reservation reservation : route.stream().sorted().toList()) {
-      Window window = reservation.window();
-      if (airspace.getStartSlot(window) > endSlot) {
-        if (FlightStarts.getClearanceNanos(window.startNanos()) >= nowNanos) {
-          break;
-        }
-        leg.clear();
+      if (legs.isEmpty() || reservation.window().startNanos() - endNanos >= minStopNanos) {
+        legs.add(new ArrayList<>());
       }
-      endSlot = Math.max(leg.isEmpty() ? 0 : endSlot, airspace.getEndSlot(window));
-      leg.add(reservation);
+      legs.getLast().add(reservation);
+      endNanos = Math.max(endNanos, reservation.window().endNanos());
     }
-    return leg;
+    return legs;
+  }
+
+  private static long getClearanceNanos(List<Reservation> leg) {
+    return FlightStarts.getClearanceNanos(leg.getFirst().window().startNanos());
   }
 }

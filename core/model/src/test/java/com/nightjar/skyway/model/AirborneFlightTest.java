@@ -16,6 +16,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The limits of plans that concern a flight that has started, and the helpers that build them. */
 class AirborneFlightTest {
@@ -74,6 +75,32 @@ class AirborneFlightTest {
 
     assertThat(starts.findNextTarget()).isNull();
     assertThat(starts.findStartNanos(amendmentId)).isEqualTo(getNanos(expectedStartSlot));
+  }
+
+  @Test
+  void flightWithManyEarlierVersionsHasNotStarted() {
+    Plan version = addTarget(createRoute(1, 0, 20, 30));
+    FlightStarts starts = new FlightStarts(getNanos(10));
+    starts.addFlightForDeadline(ID, version, getNanos(9) / 1000);
+
+    for (int index = 0; index < 2000; index++) {
+      assertThat(starts.findNextTarget()).isNotNull();
+      starts.addTarget(version, getNanos(9) / 1000);
+    }
+
+    assertThat(starts.findStartNanos(ID)).isEqualTo(getNanos(20));
+  }
+
+  /** By this clock the amendment itself has started, but the stamping node's may be right. */
+  @Test
+  void fastClockDoesNotHideEarlierStartFromDeadline() {
+    FlightStarts starts = new FlightStarts(getNanos(25));
+    starts.addFlightForDeadline(ID, addTarget(createRoute(1, 0, 20, 30)), getNanos(9) / 1000);
+
+    assertThat(starts.findNextTarget()).isEqualTo(ID);
+    starts.addTarget(createRoute(1, 0, 5, 15), 0);
+
+    assertThat(starts.findStartNanos(ID)).isEqualTo(getNanos(5));
   }
 
   @Test
@@ -159,9 +186,12 @@ class AirborneFlightTest {
         .hasMessageContaining(message);
   }
 
-  @Test
-  void exitCannotBeProlonged() {
-    Plan leaving = fileExit(FLIGHT, new FreezeExit(CELLS.getFirst(), 0, getNanos(5)), 5);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void exitCannotBeProlonged(boolean isEmergency) {
+    Plan flight =
+        new Plan("acme", "route", 2, 55, isEmergency, FLIGHT.reservations(), List.of(), List.of());
+    Plan leaving = fileExit(flight, new FreezeExit(CELLS.getFirst(), 0, getNanos(5)), 5);
     FreezeExit later = new FreezeExit(CELLS.getFirst(), 0, getNanos(14));
 
     assertThat(fileExit(leaving, leaving.options().exit(), 14).options().exit())
@@ -173,7 +203,33 @@ class AirborneFlightTest {
 
   @Test
   void contingencyMayFollowFlightForAnHour() {
-    assertThatCode(() -> fileContingency(getRing(6), 134, 149, 130)).doesNotThrowAnyException();
+    assertThatCode(() -> fileContingency(getRing(6), 149, 164, 149)).doesNotThrowAnyException();
+  }
+
+  /**
+   * The earlier version reserves the declared cell from slot 0 to 90; the amendment is far away.
+   */
+  @ParameterizedTest
+  @CsvSource({"10, 20, true", "10, 69, true", "10, 70, false", "-1, 20, false"})
+  void contingencyMayLieOnVersionThatWasFlownInTheLastHour(
+      int amendedSlot, int nowSlot, boolean expectedNear) {
+    Plan declaration =
+        Contingencies.createDeclaration(
+            "acme",
+            "stray",
+            ID,
+            new Constraint.Freeze(createWindow(nowSlot, nowSlot + 15), getCells(0)));
+    Reservation distant = new Reservation(getRing(20), 1, createWindow(10, 90));
+    Plan amendment = FLIGHT.withEffects(List.of(distant), List.of(), List.of(ID));
+    RecentRoute route =
+        new RecentRoute(declaration, amendment, getNanos(amendedSlot) / 1000, getNanos(nowSlot));
+
+    if (route.findNextTarget() != null) {
+      route.addTarget(FLIGHT, 0);
+    }
+
+    assertThat(route.findNextTarget()).isNull();
+    assertThat(route.findDistantCell() == null).isEqualTo(expectedNear);
   }
 
   @ParameterizedTest
@@ -182,7 +238,7 @@ class AirborneFlightTest {
     "0, 5, 21, 5, 15 minutes",
     "0, 11, 15, 5, 5 minutes ahead",
     "7, 5, 10, 5, 6 cells",
-    "0, 140, 151, 140, 60 minutes",
+    "0, 150, 151, 150, 60 minutes",
     "11, 5, 10, 5, limit of 64"
   })
   void contingencyIsBounded(int distance, int startSlot, int endSlot, int nowSlot, String message) {
@@ -208,7 +264,11 @@ class AirborneFlightTest {
     PlanValidator.validatePlan(plan, AIRSPACE);
     FlightStarts starts = new FlightStarts(getNanos(nowSlot));
     starts.addFlight(ID, FLIGHT, 0);
-    Contingencies.validateFlight(plan, FLIGHT, starts.hasStarted(ID), getNanos(nowSlot));
+    Contingencies.validateFlight(
+        plan,
+        new RecentRoute(plan, FLIGHT, 0, getNanos(nowSlot)),
+        starts.hasStarted(ID),
+        getNanos(nowSlot));
   }
 
   private static CellSet getRing(int distance) {

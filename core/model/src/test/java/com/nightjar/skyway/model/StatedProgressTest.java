@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -108,6 +109,39 @@ class StatedProgressTest {
 
     assertThat(isSupported(applyRequest(version, request), version, 270)).isTrue();
     assertThat(isSupported(applyRequest(version, request), version, 271)).isFalse();
+  }
+
+  /** The return leg begins at 900, so it can be cleared after 870. */
+  @ParameterizedTest
+  @CsvSource({"700, 870, true", "700, 871, false", "100, 871, false", "870, 880, true"})
+  void changeCannotFollowClearanceOfLaterLeg(int asOf, int filed, boolean expectedSupport) {
+    List<Reservation> legs =
+        Stream.concat(createRoute(0, 0).stream(), createRoute(0, 15).stream()).toList();
+    DecidedPlan roundTrip =
+        savePlan(FLIGHT.plan().decodePlan().withEffects(legs, List.of(), List.of()), -900);
+
+    for (AmendRequest request :
+        List.of(
+            AmendRequest.ofShift(getTime(asOf), 180),
+            AmendRequest.ofDiversion(getTime(asOf), createRoute(1, 18)))) {
+      assertThat(isSupported(applyRequest(roundTrip, request), roundTrip, filed))
+          .as("%s", request)
+          .isEqualTo(expectedSupport);
+    }
+  }
+
+  @Test
+  void releaseMayPrecedeTheAsOfOfItsTarget() {
+    DecidedPlan version =
+        savePlan(applyRequest(FLIGHT, AmendRequest.ofShift(getTime(130), 0)), 130);
+    Plan release = applyRequest(version, AmendRequest.ofRelease(getTime(110), getTime(110)));
+    List<Plan> targets = List.of(version.plan().decodePlan());
+    Plan forged = release.withEffects(createRoute(5, -8), List.of(), release.replaces());
+
+    assertThat(isSupported(release, version, 140)).isTrue();
+    assertThat(FilingDeadline.of(release, targets, AIRSPACE).unixMicros())
+        .isEqualTo(getMicros(3660));
+    assertThat(FilingDeadline.of(forged, targets, AIRSPACE).unixMicros()).isEqualTo(getMicros(120));
   }
 
   private static boolean isSupported(Plan plan, DecidedPlan target, int filedSeconds) {

@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Times are seconds after the first take-off. */
 class TakeOffsTest {
@@ -57,6 +58,23 @@ class TakeOffsTest {
             AIRSPACE);
 
     assertThat(hasPassed(delayed, 300)).isEqualTo(expectedPassed);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 30, 59})
+  void shiftKeepsStopOfOneSlot(int shiftSeconds) {
+    Plan flight =
+        ROUND_TRIP.withEffects(
+            List.of(createReservation(0, 0, 1), createReservation(1, 2, 3)), List.of(), List.of());
+    Plan shifted =
+        Amendments.applyRequest(
+            AmendRequest.ofShift(Instant.ofEpochSecond(BASE_SECONDS), shiftSeconds),
+            new PlanId(1, 2, 3),
+            flight,
+            Instant.ofEpochSecond(BASE_SECONDS - 900),
+            AIRSPACE);
+
+    assertThat(hasPassed(shifted, 120 + shiftSeconds)).isFalse();
   }
 
   private static boolean hasPassed(Plan flight, int nowSeconds) {

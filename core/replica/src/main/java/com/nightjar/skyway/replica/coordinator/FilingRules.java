@@ -10,7 +10,9 @@ import com.nightjar.skyway.model.FlightStarts;
 import com.nightjar.skyway.model.FreezeExit;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
+import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.RecentRoute;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.StatedProgress;
 import com.nightjar.skyway.model.Status;
@@ -27,6 +29,9 @@ import java.util.concurrent.TimeUnit;
 record FilingRules(Submission submission, Airspace airspace, long nowMicros) {
   /** A later deadline does not matter, so it is not extended by what the targets hold. */
   private static final long DEADLINE_MARGIN_MICROS = 30_000_000;
+
+  /** The flight in {@code contingency_for}, with the searches through its earlier versions. */
+  record DeclaredFlight(PlanId id, FlightStarts starts, RecentRoute route) {}
 
   /** Returns whether {@link #checkOwnFields} is the only rule that applies. */
   boolean isSelfContained() {
@@ -78,9 +83,34 @@ record FilingRules(Submission submission, Airspace airspace, long nowMicros) {
   FlightStarts collectStarts(List<DecidedPlan> flights) {
     FlightStarts starts = new FlightStarts(getNowNanos());
     for (DecidedPlan flight : flights) {
-      starts.addFlight(flight.getId(), flight.plan().decodePlan(), flight.getFiledMicros());
+      starts.addFlightForDeadline(
+          flight.getId(), flight.plan().decodePlan(), flight.getFiledMicros());
     }
     return starts;
+  }
+
+  /** Returns the searches that {@link #checkContingency} needs for {@code flight}. */
+  DeclaredFlight prepareContingency(DecidedPlan flight) {
+    if (!submission.rights().includesOtherOperators() && !isOwner(flight)) {
+      throw new RequestException(
+          ErrorCode.FORBIDDEN,
+          "contingency_for has %s, which is another operator's plan".formatted(flight.getId()));
+    }
+    if (flight.verdict().status() != Status.ADMITTED) {
+      throw RequestException.createInvalid(
+          "contingency_for has %s, which was not admitted", flight.getId());
+    }
+    Plan content = flight.plan().decodePlan();
+    FlightStarts starts = new FlightStarts(getNowNanos());
+    starts.addFlight(flight.getId(), content, flight.getFiledMicros());
+    return new DeclaredFlight(
+        flight.getId(),
+        starts,
+        new RecentRoute(
+            submission.encodedPlan().decodePlan(),
+            content,
+            flight.getFiledMicros(),
+            getNowNanos()));
   }
 
   static FilingDeadline limitToFlightStarts(
@@ -94,25 +124,15 @@ record FilingRules(Submission submission, Airspace airspace, long nowMicros) {
     return earliest;
   }
 
-  /** Checks the flight in {@code contingency_for}. */
-  FilingDeadline checkContingency(
-      FilingDeadline deadline, DecidedPlan flight, FlightStarts starts) {
-    if (!submission.rights().includesOtherOperators() && !isOwner(flight)) {
-      throw new RequestException(
-          ErrorCode.FORBIDDEN,
-          "contingency_for has %s, which is another operator's plan".formatted(flight.getId()));
-    }
-    if (flight.verdict().status() != Status.ADMITTED) {
-      throw RequestException.createInvalid(
-          "contingency_for has %s, which was not admitted", flight.getId());
-    }
+  /** Checks {@code flight}, whose searches are complete. */
+  FilingDeadline checkContingency(FilingDeadline deadline, DeclaredFlight flight) {
     return addCheck(
         deadline,
         () ->
             Contingencies.validateFlight(
                 submission.encodedPlan().decodePlan(),
-                flight.plan().decodePlan(),
-                starts.hasStarted(flight.getId()),
+                flight.route(),
+                flight.starts().hasStarted(flight.id()),
                 getNowNanos()));
   }
 

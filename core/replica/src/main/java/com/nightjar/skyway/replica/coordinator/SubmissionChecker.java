@@ -31,7 +31,7 @@ final class SubmissionChecker {
   private final ReplicaConfig config;
   private final StatusRegistry registry;
   private final PlanFinder finder;
-  private final FlightStartFinder startFinder;
+  private final VersionFinder versionFinder;
   private final WorkerResources resources;
 
   SubmissionChecker(
@@ -43,7 +43,7 @@ final class SubmissionChecker {
     this.registry = registry;
     this.resources = resources;
     finder = new PlanFinder(config, registry, calls, resources);
-    startFinder = new FlightStartFinder(registry, finder, resources);
+    versionFinder = new VersionFinder(registry, finder, resources);
   }
 
   /** Returns the rules at the current service time. */
@@ -167,15 +167,32 @@ final class SubmissionChecker {
 
     private void checkContingency(FilingDeadline deadline, PlanState state) {
       DecidedPlan flight = Objects.requireNonNull(state.decided());
-      findStarts(
+      computeFromTargets(
+          submission,
           List.of(flight),
-          starts ->
+          () -> createRules(submission).prepareContingency(flight),
+          declared ->
+              versionFinder.readTargets(
+                  declared.starts(),
+                  () -> checkRecentRoute(deadline, declared, state.replacedBy()),
+                  handler),
+          handler);
+    }
+
+    private void checkRecentRoute(
+        FilingDeadline deadline,
+        FilingRules.DeclaredFlight flight,
+        @Nullable PlanId replacementId) {
+      versionFinder.readTargets(
+          flight.route(),
+          () ->
               resources
                   .guard()
                   .runComputation(
-                      () -> createRules(submission).checkContingency(deadline, flight, starts),
-                      checked -> checkReplacement(checked, state.replacedBy()),
-                      handler));
+                      () -> createRules(submission).checkContingency(deadline, flight),
+                      checked -> checkReplacement(checked, replacementId),
+                      handler),
+          handler);
     }
 
     private void checkReplacement(FilingDeadline deadline, @Nullable PlanId replacementId) {
@@ -199,7 +216,7 @@ final class SubmissionChecker {
           submission,
           flights,
           () -> createRules(submission).collectStarts(flights),
-          starts -> startFinder.readTargets(starts, () -> onResult.accept(starts), handler),
+          starts -> versionFinder.readTargets(starts, () -> onResult.accept(starts), handler),
           handler);
     }
 

@@ -37,10 +37,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Answers whether a flight may take off now.
  *
- * <p>No time bounds the commit of a withdrawal, but with {@code unless_started} its position is at
- * or below the flight's {@link FlightStarts#getClearanceNanos clearance time}. A flight is cleared
- * only by a read whose {@code through} covers that time. Nothing appears later at or below {@code
- * through}, so no such withdrawal can follow a clearance.
+ * <p>No time bounds a commit. But a withdrawal with {@code unless_started}, and a change that was
+ * decided before a leg could be cleared, have a position at or below that leg's {@link TakeOffs
+ * clearance time}. A leg is cleared only by a read whose {@code through} covers that time. Nothing
+ * appears later at or below {@code through}, so no such plan can follow a clearance.
  */
 public final class ClearanceReader {
   private final Supplier<Airspace> airspace;
@@ -93,19 +93,19 @@ public final class ClearanceReader {
 
   private CompletableFuture<ClearanceAnswer> confirmPlan(
       RequestContext context, DecidedPlan decided, Plan flight) {
-    Window window = flight.findFlightWindow();
     long nowNanos = replica.getTimeNanos();
     Denial ownDenial = findOwnDenial(decided, flight, nowNanos);
-    if (window == null || ownDenial != null) {
+    if (ownDenial != null) {
       ReadBound latest = new ReadBound(context.session(), ReadBound.Mode.LATEST);
-      return createResponse(context, decided, flight, latest, ownDenial, List.of());
+      return createResponse(context, decided, flight, latest, ownDenial, List.of(), nowNanos);
     }
-    boolean isEarly = nowNanos <= FlightStarts.getClearanceNanos(window.startNanos());
+    long deadlineMicros = findDeadlineMicros(flight, nowNanos);
+    boolean isEarly = TimeUnit.NANOSECONDS.toMicros(nowNanos) <= deadlineMicros;
     // A read just after the deadline waits for it, unless positions lag and would take too long.
     long minPosition =
         isEarly || replica.hasClockLag()
             ? Positions.ORIGIN
-            : Positions.createPosition(getDeadlineMicros(window) + 1, 0);
+            : Positions.createPosition(deadlineMicros + 1, 0);
     ReadBound bound =
         new ReadBound(Math.max(context.session(), minPosition), ReadBound.Mode.LATEST);
     Denial denialIfStarted =
@@ -122,7 +122,8 @@ public final class ClearanceReader {
               flight,
               ReadBound.ofExact(result.through()),
               isOpen ? denialIfOpen : Denial.CLOSED,
-              result.value());
+              result.value(),
+              nowNanos);
         });
   }
 
@@ -147,7 +148,8 @@ public final class ClearanceReader {
       Plan flight,
       ReadBound bound,
       @Nullable Denial denialIfActive,
-      List<ClosedArea> closed) {
+      List<ClosedArea> closed,
+      long nowNanos) {
     PlanId id = decided.getId();
     Window window = flight.findFlightWindow();
     Instant validFrom =
@@ -163,7 +165,7 @@ public final class ClearanceReader {
             salvage.checkClearance(id, flight);
           }
           if (denial == null) {
-            requireCoveredDeadline(id, Objects.requireNonNull(window), result.through());
+            requireCoveredDeadline(id, findDeadlineMicros(flight, nowNanos), result.through());
           }
           CompletableFuture<@Nullable PlanId> replacement =
               new Disclosure(airspace, replica).redactReplacement(context, replacedBy);
@@ -191,16 +193,17 @@ public final class ClearanceReader {
         });
   }
 
-  private void requireCoveredDeadline(PlanId id, Window window, long through) {
-    if (!replica.coversAllAttempts(through, getDeadlineMicros(window))) {
+  private void requireCoveredDeadline(PlanId id, long deadlineMicros, long through) {
+    if (!replica.coversAllAttempts(through, deadlineMicros)) {
       throw new RequestException(
           ErrorCode.UNAVAILABLE,
-          "positions lag behind the time, so a withdrawal of flight %s may still be saved; ask again"
+          "positions lag behind the time, so a withdrawal or shift of flight %s may still be saved; ask again"
               .formatted(id));
     }
   }
 
-  private static long getDeadlineMicros(Window flightWindow) {
-    return TimeUnit.NANOSECONDS.toMicros(FlightStarts.getClearanceNanos(flightWindow.startNanos()));
+  private long findDeadlineMicros(Plan flight, long nowNanos) {
+    return TimeUnit.NANOSECONDS.toMicros(
+        TakeOffs.findCurrentClearanceNanos(flight, nowNanos, airspace.get()));
   }
 }

@@ -88,6 +88,17 @@ class TakeOffTest {
   }
 
   @Test
+  void clearsNoLaterLegUntilPositionsCoverItsDeadline() throws Exception {
+    List<Reservation> legs = List.of(createLeg(0), createLeg(1));
+    PlanId id = client.submitPlan(FLIGHT.withEffects(legs, List.of(), List.of())).id();
+    server.getReplica().setServiceSeconds(START_SECONDS + 580);
+    assertThat(readClearance(id).cleared()).isTrue();
+    server.getReplica().setPositionLagSeconds(10);
+
+    client.sendGet("/v1/plans/" + id + "/clearance").assertError(503, "shift");
+  }
+
+  @Test
   void deniesStoredPartOfSplitFlight() throws Exception {
     PlanId id = PlanCodec.encodePlan(FLIGHT, TestServer.AIRSPACE).id();
     server

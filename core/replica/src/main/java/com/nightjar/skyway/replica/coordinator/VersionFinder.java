@@ -2,48 +2,48 @@ package com.nightjar.skyway.replica.coordinator;
 
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.ErrorCode;
-import com.nightjar.skyway.model.FlightStarts;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanState;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.VersionSearch;
 import com.nightjar.skyway.replica.ResponseHandler;
 import com.nightjar.skyway.replica.status.StatusRegistry;
 import java.util.Objects;
 
-/** Reads the earlier plans of amended flights for {@link FlightStarts}. */
-final class FlightStartFinder {
+/** Reads the earlier plans of amended flights for a {@link VersionSearch}. */
+final class VersionFinder {
   private static final long TIMEOUT_MICROS = 5_000_000;
 
   private final StatusRegistry registry;
   private final PlanFinder finder;
   private final WorkerResources resources;
 
-  FlightStartFinder(StatusRegistry registry, PlanFinder finder, WorkerResources resources) {
+  VersionFinder(StatusRegistry registry, PlanFinder finder, WorkerResources resources) {
     this.resources = resources;
     this.registry = registry;
     this.finder = finder;
   }
 
-  /** Completes {@code starts}, and then runs {@code onComplete}. */
-  void readTargets(FlightStarts starts, Runnable onComplete, ResponseHandler<?> errorHandler) {
-    new Lookup(starts, onComplete, errorHandler).readNextTarget();
+  /** Completes {@code search}, and then runs {@code onComplete}. */
+  void readTargets(VersionSearch search, Runnable onComplete, ResponseHandler<?> errorHandler) {
+    new Lookup(search, onComplete, errorHandler).readNextTarget();
   }
 
   private final class Lookup implements ResponseHandler<PlanState> {
-    private final FlightStarts starts;
+    private final VersionSearch search;
     private final Runnable onComplete;
     private final ResponseHandler<?> errorHandler;
     private final long deadlineMicros = registry.getMonotonicMicros() + TIMEOUT_MICROS;
 
-    Lookup(FlightStarts starts, Runnable onComplete, ResponseHandler<?> errorHandler) {
-      this.starts = starts;
+    Lookup(VersionSearch search, Runnable onComplete, ResponseHandler<?> errorHandler) {
+      this.search = search;
       this.onComplete = onComplete;
       this.errorHandler = errorHandler;
     }
 
     void readNextTarget() {
-      PlanId id = starts.findNextTarget();
+      PlanId id = search.findNextTarget();
       if (id == null) {
         onComplete.run();
       } else if (registry.getMonotonicMicros() > deadlineMicros) {
@@ -63,18 +63,18 @@ final class FlightStartFinder {
       resources
           .guard()
           .runComputation(
-              target.plan()::decodePlan,
-              plan -> {
-                starts.addTarget(plan, target.getFiledMicros());
-                resources.tasks().addTask(this::readNextTarget);
+              () -> {
+                search.addTarget(target.plan().decodePlan(), target.getFiledMicros());
+                return search;
               },
+              _ -> resources.tasks().addTask(this::readNextTarget),
               errorHandler);
     }
 
     @Override
     public void onError(RequestException error) {
       if (error.getCode() == ErrorCode.ARCHIVED) {
-        starts.skipArchivedTarget();
+        search.skipArchivedTarget();
         resources.tasks().addTask(this::readNextTarget);
       } else {
         errorHandler.onError(error);

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Layout: CRC32C of the rest (4 bytes), byte count without padding (4), the segment's salt (8),
  * first sequence number (8), then each record as length (4) and content. Zeros pad the frame to
- * {@link #BLOCK_BYTES}, so no write touches a block that holds durable records. On disk, all after
+ * {@link #BLOCK_BYTES}, so no write touches a block that holds durable records. If the padding has
+ * 8 bytes, its last ones repeat the next block's {@link BlockPrefixes prefix}. On disk, all after
  * the sequence number is XORed with {@link LogSegment#getMask}.
  */
 final class LogFrame {
@@ -40,21 +41,39 @@ final class LogFrame {
 
   /** Returns the intact frame at {@code offset} of {@code content}, unmasked in place, or null. */
   static @Nullable ByteBuffer findFrame(ByteBuffer content, int offset, LogSegment segment) {
-    if (!hasHeader(content, offset, segment)) {
-      return null;
-    }
+    return hasHeader(content, offset, segment)
+        ? unmaskFrame(content, offset, segment.getMask(segment.salt()))
+        : null;
+  }
+
+  /** Returns whether an intact frame of an earlier use of the file starts at {@code offset}. */
+  static boolean hasOldFrame(ByteBuffer content, int offset, LogSegment segment) {
+    return unmaskFrame(content, offset, segment.getMask(content.getLong(offset + SALT_OFFSET)))
+        != null;
+  }
+
+  /**
+   * Returns whether the block at {@code offset} starts as it did when the frame before it was
+   * written.
+   */
+  static boolean hasRecordedPrefix(ByteBuffer content, int offset, LogSegment segment) {
+    long prefix = content.getLong(offset - Long.BYTES) ^ segment.salt();
+    return prefix != BlockPrefixes.UNKNOWN && prefix == content.getLong(offset);
+  }
+
+  private static @Nullable ByteBuffer unmaskFrame(ByteBuffer content, int offset, long mask) {
     int availableBytes = (content.limit() - offset) & -Long.BYTES;
     int byteCount = content.getInt(offset + LENGTH_OFFSET);
     if (byteCount < HEADER_BYTES || byteCount > availableBytes) {
       return null;
     }
     ByteBuffer frame = content.slice(offset, (byteCount + Long.BYTES - 1) & -Long.BYTES);
-    applyMask(frame, segment.getMask());
+    applyMask(frame, mask);
     if (frame.getInt(0) == computeChecksum(frame, byteCount)) {
       return frame.limit(byteCount);
     }
     // A damaged length may cover intact frames.
-    applyMask(frame, segment.getMask());
+    applyMask(frame, mask);
     return null;
   }
 
@@ -98,14 +117,18 @@ final class LogFrame {
     return roundUpToBlock(buffer.position());
   }
 
-  /** Completes the header and the padding, and returns the bytes to write. */
-  ByteBuffer encodeFrame(LogSegment segment, long firstSequence) {
+  /** Completes the header and the padding, and returns the bytes to write at {@code offset}. */
+  ByteBuffer encodeFrame(LogSegment segment, long firstSequence, int offset) {
     int byteCount = buffer.position();
     buffer.putInt(LENGTH_OFFSET, byteCount).putLong(SALT_OFFSET, segment.salt());
     buffer.putLong(SEQUENCE_OFFSET, firstSequence).putInt(0, computeChecksum(buffer, byteCount));
     buffer.put(byteCount, PADDING, 0, getPaddedBytes() - byteCount);
     ByteBuffer frame = buffer.slice(0, getPaddedBytes());
-    applyMask(frame, segment.getMask());
+    if (frame.limit() - byteCount >= Long.BYTES) {
+      frame.putLong(
+          frame.limit() - Long.BYTES, segment.prefixes().getPrefix(offset + frame.limit()));
+    }
+    applyMask(frame, segment.getMask(segment.salt()));
     return frame;
   }
 

@@ -24,6 +24,8 @@ public final class LogReader {
     UNWRITTEN,
     /** A torn write, or a durable frame that was damaged later. */
     INVALID_FRAME,
+    /** Neither a frame of this segment, nor what the file had there before. */
+    UNKNOWN_CONTENT,
     /** Unwritten space or erased frames, in a segment before version 3. */
     ZEROS
   }
@@ -59,6 +61,7 @@ public final class LogReader {
           switch (extent.ending()) {
             case ZEROS -> "it has zeros, which releases up to 0.3.0 also leave in unwritten space";
             case INVALID_FRAME -> "it has an invalid last frame";
+            case UNKNOWN_CONTENT -> "it has unknown content, which may have replaced frames";
             // The writer keeps an empty segment prepared.
             case UNWRITTEN ->
                 extent.equals(extents.getLast()) && !extent.isEmpty()
@@ -116,13 +119,24 @@ public final class LogReader {
       endOffset = offset;
     }
     checkUnwrittenSpace(segment, content, endOffset);
-    Ending ending = isZeroSector(content, endOffset) ? Ending.ZEROS : Ending.UNWRITTEN;
     extents.add(
         new SegmentExtent(
-            segment,
-            endOffset,
-            nextSequence,
-            LogFrame.hasHeader(content, endOffset, segment) ? Ending.INVALID_FRAME : ending));
+            segment, endOffset, nextSequence, classifyEnding(segment, content, endOffset)));
+  }
+
+  private static Ending classifyEnding(LogSegment segment, ByteBuffer content, int endOffset) {
+    if (LogFrame.hasHeader(content, endOffset, segment)) {
+      return Ending.INVALID_FRAME;
+    }
+    if (isZeroSector(content, endOffset)) {
+      return Ending.ZEROS;
+    }
+    return content.limit() - endOffset < LogFrame.BLOCK_BYTES
+            || SegmentPool.hasFiller(content, endOffset)
+            || LogFrame.hasRecordedPrefix(content, endOffset, segment)
+            || LogFrame.hasOldFrame(content, endOffset, segment)
+        ? Ending.UNWRITTEN
+        : Ending.UNKNOWN_CONTENT;
   }
 
   private static void checkUnwrittenSpace(LogSegment segment, ByteBuffer content, int endOffset) {

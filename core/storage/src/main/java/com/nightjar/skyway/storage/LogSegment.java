@@ -28,7 +28,7 @@ import java.util.stream.Stream;
  * @param filledBytes the length of the file's prefix in which no sector ever holds only zeros. It
  *     is 0 before version 3, whose unwritten space is zeros
  */
-record LogSegment(Path file, long number, long salt, int filledBytes) {
+record LogSegment(Path file, long number, long salt, int filledBytes, BlockPrefixes prefixes) {
   static final String SUFFIX = ".log";
 
   private static final int MAGIC = 0x534b594c;
@@ -117,13 +117,15 @@ record LogSegment(Path file, long number, long salt, int filledBytes) {
           "%s is an intact segment with number %x and version %d, which does not belong under that name"
               .formatted(file, number, version));
     }
-    return new LogSegment(
-        file, number, content.getLong(16), version < 3 ? 0 : content.getInt(textEndOffset));
+    int filledBytes = version < 3 ? 0 : content.getInt(textEndOffset);
+    BlockPrefixes prefixes = new BlockPrefixes(filledBytes);
+    prefixes.recordContent(content, 0);
+    return new LogSegment(file, number, content.getLong(16), filledBytes, prefixes);
   }
 
   /** Returns the value that keeps zeros in a record from being zeros on disk. */
-  long getMask() {
-    return filledBytes == 0 ? 0 : salt;
+  long getMask(long frameSalt) {
+    return filledBytes == 0 ? 0 : frameSalt;
   }
 
   ByteBuffer encodeHeader(StateIdentity identity) {

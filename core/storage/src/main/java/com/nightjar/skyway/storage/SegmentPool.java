@@ -27,10 +27,12 @@ final class SegmentPool implements AutoCloseable {
   /** It is not 0, so that erased frames differ from unwritten space. */
   private static final byte FILL_VALUE = 0x55;
 
+  private record SpareFile(Path path, BlockPrefixes prefixes) {}
+
   private final Path directory;
   private final StateIdentity identity;
   private final int segmentBytes;
-  private final Deque<Path> spareFiles = new ArrayDeque<>();
+  private final Deque<SpareFile> spareFiles = new ArrayDeque<>();
   private final SecureRandom random = new SecureRandom();
   private final ByteBuffer filler = LogFrame.allocateAligned(FILL_BYTES);
   private final BackgroundWorker worker;
@@ -63,6 +65,11 @@ final class SegmentPool implements AutoCloseable {
     worker.submitTask(() -> recycleSegment(segment));
   }
 
+  /** Returns whether {@code content} has the value of unwritten space at {@code offset}. */
+  static boolean hasFiller(ByteBuffer content, int offset) {
+    return content.getLong(offset) == FILL_VALUE * 0x0101010101010101L;
+  }
+
   @Override
   public void close() {
     worker.close();
@@ -72,7 +79,7 @@ final class SegmentPool implements AutoCloseable {
     if (segment.filledBytes() == segmentBytes && spareFiles.size() < MAX_SPARE_COUNT) {
       Path spareFile = resolveSpareFile(segment.salt());
       DurableFiles.renameFile(segment.file(), spareFile);
-      spareFiles.add(spareFile);
+      spareFiles.add(new SpareFile(spareFile, segment.prefixes()));
     } else {
       Files.delete(segment.file());
       DurableFiles.syncPath(directory);
@@ -81,18 +88,26 @@ final class SegmentPool implements AutoCloseable {
   }
 
   private LogSegment createSegment(long number) throws IOException {
+    long salt = random.nextLong();
+    SpareFile spare =
+        spareFiles.isEmpty()
+            ? new SpareFile(
+                Files.createFile(resolveSpareFile(salt)), new BlockPrefixes(segmentBytes))
+            : spareFiles.remove();
     LogSegment segment =
         new LogSegment(
-            LogSegment.resolveFile(directory, number), number, random.nextLong(), segmentBytes);
-    Path file =
-        spareFiles.isEmpty()
-            ? Files.createFile(resolveSpareFile(segment.salt()))
-            : spareFiles.remove();
+            LogSegment.resolveFile(directory, number),
+            number,
+            salt,
+            segmentBytes,
+            spare.prefixes());
+    Path file = spare.path();
     try (FileChannel channel = LogSegment.openForWriting(file)) {
       for (long offset = channel.size() & -LogFrame.BLOCK_BYTES;
           offset < segmentBytes;
           offset += FILL_BYTES) {
         int byteCount = (int) Math.min(FILL_BYTES, segmentBytes - offset);
+        spare.prefixes().recordContent(filler.slice(0, byteCount), offset);
         DurableFiles.writeFully(channel, filler.slice(0, byteCount), offset);
       }
       DurableFiles.writeFully(channel, segment.encodeHeader(identity), 0);

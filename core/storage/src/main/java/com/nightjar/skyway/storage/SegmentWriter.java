@@ -2,6 +2,7 @@ package com.nightjar.skyway.storage;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -66,7 +67,9 @@ final class SegmentWriter implements Closeable {
     if (endOffset > LogFrame.BLOCK_BYTES && endOffset + frame.getPaddedBytes() > segmentBytes) {
       startNextSegment();
     }
-    DurableFiles.writeFully(channel, frame.encodeFrame(segment, nextSequence), endOffset);
+    ByteBuffer content = frame.encodeFrame(segment, nextSequence, endOffset);
+    segment.prefixes().recordContent(content, endOffset);
+    DurableFiles.writeFully(channel, content, endOffset);
     endOffset += frame.getPaddedBytes();
     nextSequence += frame.getRecordCount();
   }

@@ -165,6 +165,39 @@ class WriteAheadLogTest {
     }
   }
 
+  /** The frames have 1 to 3 blocks, so most logs end inside a frame of the file's earlier use. */
+  @Test
+  void distinguishesOldContentOfRecycledSegmentFromDestroyedLastFrame() throws Exception {
+    Random random = new Random(1);
+    for (int round = 0; round < 20; round++) {
+      try (TestLog test = new TestLog(directory)) {
+        test.log.truncateBefore(Long.MAX_VALUE);
+        for (int index = 0; index < 15; index++) {
+          test.writeRecord(TestLog.createRecord(index, 1000 + 4096 * random.nextInt(3)));
+        }
+        test.writeRecord(TestLog.createRecord(0, 1000));
+      }
+      assertThat(LogReader.replayAndCheckEnd(directory, TestLog.IDENTITY, (_, _) -> {})).isNull();
+
+      LogReader.SegmentExtent last =
+          LogReader.readSegments(directory, TestLog.IDENTITY, (_, _) -> {}).stream()
+              .filter(extent -> !extent.isEmpty())
+              .toList()
+              .getLast();
+      byte[] original = Files.readAllBytes(last.segment().file());
+      byte[] garbage = new byte[LogFrame.BLOCK_BYTES];
+      random.nextBytes(garbage);
+      Files.write(
+          last.segment().file(),
+          ByteBuffer.wrap(original.clone())
+              .put(last.endOffset() - garbage.length, garbage)
+              .array());
+      assertThat(LogReader.replayAndCheckEnd(directory, TestLog.IDENTITY, (_, _) -> {}))
+          .contains("unknown content");
+      Files.write(last.segment().file(), original);
+    }
+  }
+
   @Test
   void missingSegmentIsCorruption() throws Exception {
     writeLog(20);

@@ -60,13 +60,10 @@ final class SuccessorOptions {
       throws IOException, GeneralSecurityException {
     Topology topology =
         topologyFile == null ? cluster.getTopology() : TopologyJson.readFile(topologyFile);
-    // A copy of the cluster directory may predate a layout change that added corridors.
-    Airspace latestAirspace =
-        history.getAirspace().getCorridorRevision() > cluster.getAirspace().getCorridorRevision()
-                && history.findLoss() != null
-            ? history.getAirspace()
-            : cluster.getAirspace();
-    Airspace airspace = airspaceFile == null ? latestAirspace : AirspaceJson.readFile(airspaceFile);
+    Airspace airspace =
+        airspaceFile == null
+            ? ClusterBuilder.selectAirspace(cluster, history)
+            : AirspaceJson.readFile(airspaceFile);
     ClusterBuilder builder =
         new ClusterBuilder(cluster, topology, airspace, outputDirectory, outputDataRoot, region);
     StateSummary summary;
@@ -76,9 +73,12 @@ final class SuccessorOptions {
       throw new UsageException("--adopt excludes --region and --partitions");
     } else {
       ClusterBuilder.Adoption adoption = builder.adoptCluster(history, adoptedDataRoot);
-      output.printf(
-          "Moved the stores of %s. A node without them starts empty, and copies its plans.%n",
-          String.join(", ", adoption.nodeNames()));
+      adoption.defects().forEach(defect -> output.println("Not moved: " + defect));
+      output.println(
+          adoption.nodeNames().isEmpty()
+              ? "A shard has no usable stores, so all stores were built from the backup."
+              : "Moved the stores of %s. A node without them starts empty, and copies its plans."
+                  .formatted(String.join(", ", adoption.nodeNames())));
       summary = adoption.summary();
     }
     output.printf(

@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +22,7 @@ public record DamagedZones(
     implements ConfigurationEdit {
   public static final DamagedZones NONE = new DamagedZones(List.of(), List.of(), List.of());
 
-  /** It keeps the change below the size limit of a request. */
+  /** It keeps one change below the size limit of a request. */
   public static final int MAX_REPLACED_PLAN_COUNT = 10_000;
 
   /** The zones that {@code shardMap} assigns to one of {@code partitions}. */
@@ -81,6 +82,16 @@ public record DamagedZones(
         Stream.concat(partitionSets.stream(), other.partitionSets.stream()).distinct().toList(),
         Stream.concat(zones.stream(), other.zones.stream()).toList(),
         other.replacedPlans);
+  }
+
+  /** Returns one or more edits with these zones, which together have all {@link #replacedPlans}. */
+  public List<DamagedZones> splitReplacedPlans() {
+    return replacedPlans.isEmpty()
+        ? List.of(this)
+        : replacedPlans.stream()
+            .gather(Gatherers.windowFixed(MAX_REPLACED_PLAN_COUNT))
+            .map(ids -> new DamagedZones(partitionSets, zones, ids))
+            .toList();
   }
 
   @Override

@@ -86,6 +86,20 @@ public record StateSummary(
     return HexFormat.of().toHexDigits(digestHigh) + HexFormat.of().toHexDigits(digestLow);
   }
 
+  /** Returns the digest of the union of disjoint sets, given their formatted {@code digests}. */
+  public static String addDigests(List<String> digests) {
+    return digests.stream()
+        .map(digest ->
+            new StateSummary(
+                0,
+                0,
+                0,
+                HexFormat.fromHexDigitsToLong(digest, 0, 2 * Long.BYTES),
+                HexFormat.fromHexDigitsToLong(digest, 2 * Long.BYTES, digest.length())))
+        .reduce(EMPTY, StateSummary::addSummary)
+        .formatDigest();
+  }
+
   private static long hashDecision(long seed, DecidedPlan plan) {
     return mixValue(
         mixValue(hashId(seed, plan.getId()), plan.position()), plan.verdict().status().ordinal());

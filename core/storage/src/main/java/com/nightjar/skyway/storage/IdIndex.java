@@ -42,6 +42,10 @@ final class IdIndex implements AutoCloseable {
           FILE_NAME.matcher(String.valueOf(file.getFileName())).results().findFirst().orElseThrow();
       return new Span(Long.parseLong(name.group(1)), Long.parseLong(name.group(2)));
     }
+
+    Path resolveFile(Path directory) {
+      return directory.resolve("ids-" + first + "-" + last + ".run");
+    }
   }
 
   private interface EntrySource {
@@ -70,6 +74,15 @@ final class IdIndex implements AutoCloseable {
     } catch (IOException | RuntimeException failure) {
       close();
       throw failure;
+    }
+  }
+
+  /** Reads the runs 1 to {@code runCount}, and raises {@link CorruptDataException} for damage. */
+  static void verifyRuns(Path directory, long runCount) throws IOException {
+    for (Path file : selectRunFiles(directory, listFiles(directory), runCount)) {
+      try (IdRun run = new IdRun(file)) {
+        run.verifyPages();
+      }
     }
   }
 
@@ -148,33 +161,48 @@ final class IdIndex implements AutoCloseable {
   }
 
   private void openRuns() throws IOException {
-    List<Path> files;
-    try (Stream<Path> paths = Files.list(directory)) {
-      files =
-          paths
-              .filter(file -> FILE_NAME.matcher(String.valueOf(file.getFileName())).matches())
-              .sorted(
-                  Comparator.comparing(
-                      Span::parseName,
-                      Comparator.comparingLong(Span::first)
-                          .thenComparingLong(span -> -span.last())))
-              .toList();
-    }
+    List<Path> files = listFiles(directory);
     // A killed process may have left the rename of a merge in a volatile cache.
     DurableFiles.syncPath(directory);
+    List<Path> runFiles = selectRunFiles(directory, files, runCount);
+    for (Path file : files) {
+      if (runFiles.contains(file)) {
+        appendRun(new IdRun(file));
+      } else {
+        Files.delete(file);
+      }
+    }
+  }
+
+  private static List<Path> listFiles(Path directory) throws IOException {
+    try (Stream<Path> paths = Files.list(directory)) {
+      return paths
+          .filter(file -> FILE_NAME.matcher(String.valueOf(file.getFileName())).matches())
+          .sorted(
+              Comparator.comparing(
+                  Span::parseName,
+                  Comparator.comparingLong(Span::first).thenComparingLong(span -> -span.last())))
+          .toList();
+    }
+  }
+
+  /** Returns those of the sorted {@code files} that hold the runs 1 to {@code runCount}. */
+  private static List<Path> selectRunFiles(Path directory, List<Path> files, long runCount) {
+    List<Path> selected = new ArrayList<>();
     long nextNumber = 1;
     for (Path file : files) {
       Span span = Span.parseName(file);
-      if (span.last() < nextNumber || span.last() > runCount || !file.equals(resolveFile(span))) {
-        Files.delete(file);
-      } else if (span.first() == nextNumber) {
-        appendRun(new IdRun(file));
+      if (span.first() == nextNumber
+          && span.last() <= runCount
+          && file.equals(span.resolveFile(directory))) {
+        selected.add(file);
         nextNumber = span.last() + 1;
       }
     }
     if (nextNumber <= runCount) {
       throw new CorruptDataException(directory, "id run %d is missing".formatted(nextNumber));
     }
+    return selected;
   }
 
   private boolean mergeDueRuns() throws IOException {
@@ -266,6 +294,6 @@ final class IdIndex implements AutoCloseable {
   }
 
   private Path resolveFile(Span span) {
-    return directory.resolve("ids-" + span.first() + "-" + span.last() + ".run");
+    return span.resolveFile(directory);
   }
 }

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
 
 /**
  * An immutable, mapped file of {@link IdEntries}, in the unsigned order of their keys and then of
@@ -156,6 +157,13 @@ final class IdRun implements AutoCloseable {
     return entryCount / 2;
   }
 
+  /** Raises {@link CorruptDataException} for a damaged page. */
+  void verifyPages() {
+    verifyArray(FILTER_PAGE, layout.countFilterWords());
+    verifyArray(layout.getSamplePage(), 2 * Math.ceilDiv(entryCount, SAMPLE_INTERVAL));
+    verifyArray(layout.getEntryPage(), 2 * entryCount);
+  }
+
   Cursor openCursor() {
     return new Cursor(0);
   }
@@ -206,6 +214,11 @@ final class IdRun implements AutoCloseable {
               int order = Long.compareUnsigned(array.readWord(wordIndex), key);
               return order == 0 ? array.readWord(wordIndex + 1) > position : order > 0;
             });
+  }
+
+  private void verifyArray(long firstPage, long wordCount) {
+    WordPages array = openArray(firstPage);
+    LongStream.range(0, wordCount).forEach(array::readWord);
   }
 
   private WordPages openArray(long firstPage) {

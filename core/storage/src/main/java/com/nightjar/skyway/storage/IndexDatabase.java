@@ -129,6 +129,15 @@ final class IndexDatabase implements AutoCloseable {
         : failure.getCause() instanceof Throwable cause && isFatal(cause);
   }
 
+  /** Reads every table, and raises {@link CorruptDataException} for a wrong checksum. */
+  void verifyTables() {
+    try {
+      database.verifyChecksum();
+    } catch (RocksDBException exception) {
+      throw convertException(exception);
+    }
+  }
+
   void compactFiles() {
     try (CompactRangeOptions compaction =
         new CompactRangeOptions().setExclusiveManualCompaction(false)) {

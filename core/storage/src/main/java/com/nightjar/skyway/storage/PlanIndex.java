@@ -391,6 +391,12 @@ final class PlanIndex implements AutoCloseable {
     SmallFiles.writePosition(committedFile, checkpoint.through());
   }
 
+  /** Reads every table and id run, and raises {@link CorruptDataException} for a damaged one. */
+  void verifyFiles() throws IOException {
+    database.verifyTables();
+    IdIndex.verifyRuns(directory, readRunCount());
+  }
+
   /** See {@link IndexDatabase#cancelCompactions}. */
   void cancelCompactions() {
     database.cancelCompactions();

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the files of a closed {@link DiskPlanStore} of any format without changing them, and skips
- * damaged blocks. One thread uses it.
+ * damaged blocks. It also reads the blocks beyond the checkpoint, which a damaged index may have
+ * forgotten. One thread uses it.
  */
 public final class StoreReader implements Closeable {
   private final Path directory;
@@ -75,6 +76,25 @@ public final class StoreReader implements Closeable {
   /** Returns the position through which the checkpoint has no deferred attempt. */
   public long getCompletePosition() {
     return DeferredAttemptSet.getCompletePosition(deferredAttempts, checkpoint.through());
+  }
+
+  public long getCheckpointPosition() {
+    return checkpoint.through();
+  }
+
+  /** Reads the whole store, and reports whatever would keep a node from using it. */
+  void verifyFiles(Consumer<String> onDamage) throws IOException {
+    if (checkpoint.through() < base.removalPosition()) {
+      onDamage.accept(directory + " is an incomplete copy");
+    }
+    var _ = listCoveredIntervals(PositionInterval.ALL, onDamage);
+    try {
+      if (index != null) {
+        index.verifyFiles();
+      }
+    } catch (CorruptDataException | UncheckedIOException damage) {
+      onDamage.accept(String.valueOf(damage.getMessage()));
+    }
   }
 
   /** Returns the highest position of the checkpoint and of a readable plan. */
@@ -154,7 +174,7 @@ public final class StoreReader implements Closeable {
   public @Nullable StateSummary findSummary(long position) {
     return index == null
             || position < base.range().through()
-            || blocks.getBlockCount() != checkpoint.blockCount()
+            || blocks.getBlockCount() < checkpoint.blockCount()
         ? null
         : readIntact(() -> base.getSummary(position, this::readAppendedSummary));
   }
@@ -184,15 +204,15 @@ public final class StoreReader implements Closeable {
     deferredAttempts = opened.readDeferredAttempts();
     latePlans = storedPlans;
     checkpoint = storedCheckpoint;
-    blocks.setBlockCount(Math.min(blocks.getBlockCount(), checkpoint.blockCount()));
     stubs.openIfPresent(opened.readStubFlushCount());
+    stubs.verifyTables();
     hasStubs = true;
   }
 
   private StateSummary readAppendedSummary(long position) {
     long blockIndex = blocks.findBlockIndex(position);
     StateSummary ordered =
-        blockIndex < blocks.getBlockCount()
+        blockIndex < checkpoint.blockCount()
             ? blocks.readBlock(blockIndex).getSummary(position, isHomePlan)
             : checkpoint.summary();
     return ordered.addSummary(latePlans.getSummary(position));

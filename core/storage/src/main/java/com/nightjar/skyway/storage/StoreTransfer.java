@@ -3,14 +3,17 @@ package com.nightjar.skyway.storage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a stopped node's store to another cluster without copying its plans. The two stores share
- * their large files by hard links. The original stays readable, because it ignores what is appended
- * beyond its checkpoint, but only one of the two may be written.
+ * their large files by hard links. The original stays readable, because nothing below its
+ * checkpoint changes, but only one of the two may be written.
  */
 public record StoreTransfer(Path sourceRoot, NodeIdentity sourceOwner, int partition) {
   /** The files that are never changed, or only appended to. */
@@ -23,13 +26,35 @@ public record StoreTransfer(Path sourceRoot, NodeIdentity sourceOwner, int parti
         .resolve(sourceOwner.getStoreName(partition));
   }
 
-  /** Returns whether the source has a checkpoint, and no marker of a fault. */
-  public boolean isUsable() throws IOException {
-    StoreMarkers markers = new StoreMarkers(getSource());
-    return Files.exists(getSource().resolve("index/CURRENT"))
-        && Files.exists(getSource().resolve(BlockWriter.DATA_FILE_NAME))
-        && !markers.hasCorruption()
-        && markers.readDivergence().isEmpty();
+  /**
+   * Reads the whole source, and returns why it cannot continue a history that has archived its
+   * plans through {@code archivedThrough}, or null if it can.
+   */
+  public @Nullable String findDefect(long archivedThrough) throws IOException {
+    Path source = getSource();
+    StoreMarkers markers = new StoreMarkers(source);
+    if (markers.hasCorruption() || !markers.readDivergence().isEmpty()) {
+      return source + " is marked as corrupt or diverged";
+    }
+    if (!Stream.of("index/CURRENT", BlockWriter.DATA_FILE_NAME, BlockWriter.DESCRIPTOR_FILE_NAME)
+        .allMatch(name -> Files.exists(source.resolve(name)))) {
+      return source + " is missing or incomplete";
+    }
+    List<String> defects = new ArrayList<>();
+    try (StoreReader reader =
+        new StoreReader(
+            source,
+            sourceOwner.createStoreIdentity(partition, Set.of()),
+            id -> sourceOwner.shardMap().getHomePartition(id) == partition,
+            defects::add)) {
+      if (reader.getBase().range().through() != archivedThrough) {
+        defects.add(source + " has another archive than the backup");
+      }
+      if (defects.isEmpty()) {
+        reader.verifyFiles(defects::add);
+      }
+    }
+    return defects.isEmpty() ? null : defects.getFirst();
   }
 
   /** Creates the store in {@code target}, which must be on the source's file system. */

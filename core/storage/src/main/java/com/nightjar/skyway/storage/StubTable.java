@@ -78,6 +78,13 @@ final class StubTable implements AutoCloseable {
     }
   }
 
+  /** See {@link IndexDatabase#verifyTables}. */
+  void verifyTables() {
+    if (database instanceof IndexDatabase opened) {
+      opened.verifyTables();
+    }
+  }
+
   /** Returns the number of completed flushes, which an outdated copy of the table falls below. */
   long getFlushCount() {
     return flushCount;

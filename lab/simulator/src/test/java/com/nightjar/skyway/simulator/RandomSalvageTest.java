@@ -7,12 +7,14 @@ import com.nightjar.skyway.model.ArchivedRange;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.Evidence;
+import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanRecord;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.StateSummary;
 import com.nightjar.skyway.model.Verdict;
+import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.server.maintenance.BackupChain;
 import com.nightjar.skyway.server.maintenance.BackupFile;
 import com.nightjar.skyway.server.salvage.SalvageReport;
@@ -29,7 +31,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Random disks are lost under load and faults, in every second seed during layout changes. */
+/**
+ * Random disks are lost under load and faults, in every second seed during layout changes. Some
+ * turn up after {@code restore --adopt}.
+ */
 final class RandomSalvageTest {
   @TempDir private Path directory;
 
@@ -64,6 +69,7 @@ final class RandomSalvageTest {
     for (DiskImage image : oldCopies.subList(1, oldCopies.size())) {
       disaster.addOldCopy(image);
     }
+    List<DiskImage> laterDisks = new ArrayList<>();
     double[] survivalRateByShard = random.doubles(4, -0.3, 1.2).toArray();
     for (SimulatedMachine machine : cluster.getMachines()) {
       if (machine.getNodes().isEmpty()) {
@@ -77,6 +83,9 @@ final class RandomSalvageTest {
             machine.getNodes().stream().anyMatch(SimulatedNode::hasDamagedDisk)
                 ? disaster.addOldCopy(image)
                 : disaster.addSurvivor(image);
+      } else if (machine.getIndex() % 2 == 0
+          && machine.getNodes().stream().noneMatch(SimulatedNode::hasDamagedDisk)) {
+        laterDisks.add(DiskImage.capture(cluster, machine));
       }
     }
     // The requests in progress get the verdicts that the lost nodes could have sent.
@@ -84,7 +93,35 @@ final class RandomSalvageTest {
     faults.holdFaults();
     cluster.getLoop().runFor(1_000_000);
 
-    var _ = disaster.salvageCluster();
+    SalvageResult first = disaster.salvageCluster();
+    if (disaster.hasDirectoryOfEachShard()) {
+      var _ = disaster.adoptStores(first, createRivals(first));
+      assertThat(disaster.salvageCluster().report)
+          .usingRecursiveComparison()
+          .ignoringFields("replayedCount", "damagedFiles")
+          .isEqualTo(first.report);
+      for (DiskImage image : laterDisks) {
+        disaster.addSurvivor(image);
+      }
+      disaster.salvageCluster().requireKept(first.listStoredPlans());
+    }
+  }
+
+  /** Returns new plans that compete with those of {@code result} that have not begun. */
+  private static List<Plan> createRivals(SalvageResult result) {
+    long endSeconds =
+        TimeUnit.MICROSECONDS.toSeconds(Positions.getMicros(result.backup.getThrough()));
+    return result.listPlans().stream()
+        .map(decided -> decided.plan().decodePlan())
+        .filter(plan ->
+            plan.findEnclosingWindow() instanceof Window window
+                && window.getStartSeconds() > endSeconds
+                && plan.options().exit() == null)
+        .map(plan ->
+            plan.withEffects(plan.reservations(), plan.constraints(), List.of())
+                .withReference("rival"))
+        .limit(100)
+        .toList();
   }
 
   /** One node of each shard survives. Some have an old checkpoint, so the replay decides much. */

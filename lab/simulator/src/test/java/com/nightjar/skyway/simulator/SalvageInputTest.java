@@ -3,9 +3,12 @@ package com.nightjar.skyway.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.replica.Acknowledgement;
 import com.nightjar.skyway.server.salvage.Salvage;
+import com.nightjar.skyway.storage.Directories;
 import com.nightjar.skyway.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -84,6 +87,30 @@ final class SalvageInputTest extends SalvageFixture {
         .isEqualTo(hasOlderReplica);
   }
 
+  /** Release 0.4.0 has no record of its last commit outside the index. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsBlocksBeyondRolledBackCheckpoint(boolean isEarlierRelease) throws Exception {
+    ModelCluster cluster = ModelCluster.createCluster(directory, 1, 1, 1);
+    Topology.Node node = cluster.directory.getTopology().nodes().getFirst();
+    Path store = cluster.dataRoot.resolve(node.name()).resolve("state/store");
+    cluster.writeStores(node);
+    DurableFiles.copyDirectory(store.resolve("index"), directory.resolve("earlier-index"));
+    startCluster(1, 1);
+    DecidedPlan plan = cluster.submitPlan(createFullFlight(0, 0));
+    cluster.writeStores(node);
+    Directories.deleteTree(store.resolve("index"));
+    Files.move(directory.resolve("earlier-index"), store.resolve("index"));
+    if (isEarlierRelease) {
+      Files.delete(store.resolve("committed-position"));
+    }
+
+    SalvageResult result = cluster.salvageCluster(List.of(), directory.resolve("salvaged"));
+
+    assertThat(result.findPlan(plan.getId())).isNotNull();
+    assertThat(result.report.damagedFiles()).hasSize(isEarlierRelease ? 0 : 1);
+  }
+
   @Test
   void reportsTruncatedLog() throws Exception {
     startCluster(1, 1);
@@ -101,7 +128,7 @@ final class SalvageInputTest extends SalvageFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"zeros", "invalid last frame", "following segment"})
+  @ValueSource(strings = {"zeros", "invalid last frame", "unknown content", "following segment"})
   void reportsLogWhoseEndMayBeLost(String damage) throws Exception {
     startCluster(1, 1);
     DiskImage checkpoint = captureDisk(0, 0);
@@ -114,6 +141,7 @@ final class SalvageInputTest extends SalvageFixture {
     switch (damage) {
       case "zeros" -> Arrays.fill(content, endOffset, content.length, (byte) 0);
       case "invalid last frame" -> System.arraycopy(content, BLOCK_BYTES, content, endOffset, 24);
+      case "unknown content" -> Arrays.fill(content, endOffset, endOffset + BLOCK_BYTES, (byte) 7);
       default -> Files.delete(log.resolve("0000000000000002.log"));
     }
     Files.write(segment, content);

@@ -28,6 +28,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -197,7 +198,21 @@ final class SalvageResult {
     }
   }
 
-  private @Nullable DecidedPlan findPlan(PlanId id) {
+  List<DecidedPlan> listPlans() {
+    return List.copyOf(plansById.values());
+  }
+
+  /** Returns the plans that the old cluster has decided. */
+  List<DecidedPlan> listStoredPlans() {
+    return listPlans().stream().filter(plan -> plan.position() <= getLastStoredPosition()).toList();
+  }
+
+  /** Returns the position above which the salvage has filed its own plans. */
+  long getLastStoredPosition() {
+    return Objects.requireNonNull(Objects.requireNonNull(backup.findLoss()).state()).lastPosition();
+  }
+
+  @Nullable DecidedPlan findPlan(PlanId id) {
     return plansById.getOrDefault(id, stubsById.get(id));
   }
 

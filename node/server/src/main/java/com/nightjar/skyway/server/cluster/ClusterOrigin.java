@@ -48,6 +48,11 @@ public record ClusterOrigin(
     public boolean containsPosition(long position) {
       return after < position && position < before;
     }
+
+    /** Returns whether both ranges come from restores of one backup. */
+    public boolean hasSameBackup(LostRange other) {
+      return after == other.after && keptThrough == other.keptThrough;
+    }
   }
 
   /** Creates an origin that ends no cluster. */

@@ -7,12 +7,12 @@ import com.nightjar.skyway.model.StateSummary;
 import com.nightjar.skyway.server.cluster.Lineage;
 import com.nightjar.skyway.storage.StoreBase;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,11 +33,15 @@ public final class BackupChain implements History {
   }
 
   private BackupChain(List<Path> paths, boolean prefersFullBackup) throws IOException {
-    for (Path file : listFiles(paths)) {
-      files.add(new BackupFile(file));
-    }
-    if (files.isEmpty()) {
-      throw new IOException(paths + " has no file");
+    for (Path path : paths) {
+      List<Path> found = listFiles(path, /* maxDepth= */ 1);
+      if (found.isEmpty()) {
+        throw new IOException(
+            path + " has no file; name a directory that directly contains one chain of files");
+      }
+      for (Path file : found) {
+        files.add(new BackupFile(file));
+      }
     }
     if (prefersFullBackup) {
       List<BackupFile> allFiles = List.copyOf(files);
@@ -214,27 +218,29 @@ public final class BackupChain implements History {
             .formatted(files.getFirst(), Positions.formatPosition(getAfter())));
   }
 
-  /** Returns {@code paths}, with the backups and archive files of each directory instead of it. */
-  public static List<Path> listFiles(List<Path> paths) throws IOException {
-    List<Path> files = new ArrayList<>();
-    for (Path path : paths) {
-      files.addAll(listFiles(path));
-    }
-    return files;
-  }
-
-  private static List<Path> listFiles(Path path) throws IOException {
+  /**
+   * Returns {@code path}, or the backups and archive files in that directory, down to {@code
+   * maxDepth} levels.
+   */
+  public static List<Path> listFiles(Path path, int maxDepth) throws IOException {
     if (!Files.isDirectory(path)) {
       return List.of(path);
     }
-    try (Stream<Path> entries = Files.list(path)) {
-      return entries
-          .filter(Files::isRegularFile)
-          .filter(file -> !file.toFile().isHidden())
-          .filter(file -> !file.toString().endsWith(BackupFile.PARTIAL_SUFFIX))
-          .filter(file -> !file.toString().endsWith(REPORT_SUFFIX))
-          .toList();
+    List<Path> files = new ArrayList<>();
+    try (DirectoryStream<Path> entries = Files.newDirectoryStream(path, "[!.]*")) {
+      for (Path entry : entries) {
+        if (Files.isDirectory(entry)) {
+          if (maxDepth > 1 && !entry.endsWith("lost+found")) {
+            files.addAll(listFiles(entry, maxDepth - 1));
+          }
+        } else if (Files.isRegularFile(entry)
+            && !entry.toString().endsWith(BackupFile.PARTIAL_SUFFIX)
+            && !entry.toString().endsWith(REPORT_SUFFIX)) {
+          files.add(entry);
+        }
+      }
     }
+    return files;
   }
 
   private static void requireAdjacent(BackupFile previous, BackupFile next) throws IOException {

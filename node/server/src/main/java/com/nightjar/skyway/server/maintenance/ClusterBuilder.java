@@ -32,6 +32,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,13 +58,39 @@ public record ClusterBuilder(
     Airspace airspace,
     Path outputDirectory,
     Path outputDataRoot,
-    @Nullable String region) {
+    @Nullable String region,
+    InstantSource clock) {
 
   /** The traffic of this period before the end of the history balances the shards. */
   private static final Duration BALANCING_PERIOD = Duration.ofDays(7);
 
   /** Bounds the plans that all stores together keep in memory. */
   private static final int PLANS_PER_CHECKPOINT = 200_000;
+
+  /** Creates a builder that uses the system's clock. */
+  public ClusterBuilder(
+      ClusterDirectory predecessor,
+      Topology topology,
+      Airspace airspace,
+      Path outputDirectory,
+      Path outputDataRoot,
+      @Nullable String region) {
+    this(
+        predecessor,
+        topology,
+        airspace,
+        outputDirectory,
+        outputDataRoot,
+        region,
+        InstantSource.system());
+  }
+
+  /** Returns the airspace of {@code cluster}, unless that predates corridors of {@code history}. */
+  public static Airspace selectAirspace(ClusterDirectory cluster, History history) {
+    return history.getAirspace().getCorridorRevision() > cluster.getAirspace().getCorridorRevision()
+        ? history.getAirspace()
+        : cluster.getAirspace();
+  }
 
   /**
    * Writes both outputs, which must be new. A failure removes them. See {@link
@@ -92,12 +119,18 @@ public record ClusterBuilder(
     }
   }
 
-  /** The history's summary, and the nodes whose stores were adopted. */
-  public record Adoption(StateSummary summary, List<String> nodeNames) {}
+  /**
+   * The history's summary, and the nodes whose stores were adopted.
+   *
+   * @param nodeNames is empty if all stores were built from the history
+   * @param defects why the stores of other nodes were not adopted
+   */
+  public record Adoption(StateSummary summary, List<String> nodeNames, List<String> defects) {}
 
   /**
-   * Like {@link #buildCluster}, but moves the predecessor's stores out of {@code sourceRoot}. An
-   * existing output directory must be the result of an earlier call, and only gets further nodes.
+   * Like {@link #buildCluster}, but moves the predecessor's stores out of {@code sourceRoot}. If a
+   * shard has only defective ones, it moves none, and builds them all. An existing output directory
+   * must be the result of an earlier call, and only gets further nodes.
    */
   public Adoption adoptCluster(History history, Path sourceRoot)
       throws IOException, GeneralSecurityException {
@@ -108,11 +141,33 @@ public record ClusterBuilder(
           "--adopt needs a backup, and the %d shards of --cluster",
           predecessor.getTopology().getShardCount());
     }
+    boolean isContinued = ClusterDirectory.isInitialized(outputDirectory);
+    try (AdoptionSources sources =
+        new AdoptionSources(predecessor.getLayouts().current(), airspace, history.getAfter())) {
+      for (Topology.Node node :
+          (isContinued ? ClusterDirectory.open(outputDirectory).getTopology() : topology).nodes()) {
+        sources.addNode(node, sourceRoot);
+      }
+      List<String> defects = sources.listDefects();
+      if (sources.hasDefectiveShard() && !isContinued) {
+        return new Adoption(buildCluster(history, null), List.of(), defects);
+      }
+      if (sources.getTransfersByNode().isEmpty()) {
+        throw RequestException.createInvalid(
+            "%s has no node with usable stores%s",
+            sourceRoot, defects.isEmpty() ? ", expected them in NODE/" : ": " + defects.getFirst());
+      }
+      return new Adoption(
+          moveStores(history, sources, isContinued),
+          sources.getTransfersByNode().keySet().stream().map(Topology.Node::name).toList(),
+          defects);
+    }
+  }
+
+  private StateSummary moveStores(History history, AdoptionSources sources, boolean isContinued)
+      throws IOException, GeneralSecurityException {
     AirspaceChange.checkChange(history, airspace);
-    try (StagedDirectory stagedCluster =
-            ClusterDirectory.isInitialized(outputDirectory)
-                ? null
-                : new StagedDirectory(outputDirectory);
+    try (StagedDirectory stagedCluster = isContinued ? null : new StagedDirectory(outputDirectory);
         StagedDirectory stagedData = new StagedDirectory(outputDataRoot)) {
       ClusterDirectory cluster =
           stagedCluster == null
@@ -126,9 +181,7 @@ public record ClusterBuilder(
       StoreAdoption adoption = new StoreAdoption(history, cluster);
       StateSummary summary;
       try (adoption) {
-        summary =
-            adoption.adoptStores(
-                predecessor.getLayouts().current(), sourceRoot, stagedData.getPath());
+        summary = adoption.adoptStores(sources, stagedData.getPath());
         adoption.advanceToOrigin(
             stagedCluster == null
                 ? cluster.getOrigin()
@@ -139,7 +192,7 @@ public record ClusterBuilder(
         stagedCluster.publishDirectory();
       }
       adoption.deleteSources();
-      return new Adoption(summary, adoption.listNodeNames());
+      return summary;
     }
   }
 
@@ -321,7 +374,7 @@ public record ClusterBuilder(
       cut = loss.cut();
     }
     if (history.mayLackLaterPlans()) {
-      long nowMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+      long nowMicros = ChronoUnit.MICROS.between(Instant.EPOCH, clock.instant());
       position = Math.max(through, Positions.createPosition(nowMicros, 0));
       lostRanges.add(new ClusterOrigin.LostRange(cut, position, through));
     }

@@ -45,17 +45,21 @@ public interface History {
    *
    * @param clusterId the salvaged cluster, which must never run again
    * @param cut plans above this position may be missing
+   * @param state null in a file of release 0.4.0, which ignores it
    */
-  record Loss(UUID clusterId, long cut) {
+  record Loss(UUID clusterId, long cut, @Nullable SalvageState state) {
+    /** Reads the rest of a backup's header. */
     static Loss readFrom(BinaryReader reader) {
-      return new Loss(new UUID(reader.readLong(), reader.readLong()), reader.readLong());
+      return new Loss(
+          SalvageState.readId(reader),
+          reader.readLong(),
+          reader.hasRemaining() ? reader.readOptional(SalvageState::readFrom) : null);
     }
 
     void writeTo(BinaryWriter writer) {
-      writer
-          .writeLong(clusterId.getMostSignificantBits())
-          .writeLong(clusterId.getLeastSignificantBits())
-          .writeLong(cut);
+      SalvageState.writeId(clusterId, writer)
+          .writeLong(cut)
+          .writeOptional(state, SalvageState::writeTo);
     }
   }
 

@@ -1,6 +1,5 @@
 package com.nightjar.skyway.server.maintenance;
 
-import com.nightjar.skyway.membership.Layout;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.Plan;
@@ -12,14 +11,11 @@ import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.model.Zones;
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
 import com.nightjar.skyway.server.cluster.ClusterOrigin;
-import com.nightjar.skyway.server.cluster.NodeDirectory;
-import com.nightjar.skyway.storage.CorruptDataException;
 import com.nightjar.skyway.storage.DataDirectory;
 import com.nightjar.skyway.storage.DeferredAttempt;
 import com.nightjar.skyway.storage.DiskPlanStore;
 import com.nightjar.skyway.storage.PlanStore;
 import com.nightjar.skyway.storage.Resources;
-import com.nightjar.skyway.storage.StoppedDirectory;
 import com.nightjar.skyway.storage.StoreTransfer;
 import java.io.Closeable;
 import java.io.IOException;
@@ -60,44 +56,19 @@ final class StoreAdoption implements Closeable {
   private final ClusterDirectory cluster;
   private final Resources resources = new Resources();
   private final List<AdoptedStore> stores = new ArrayList<>();
-  private final List<String> nodeNames = new ArrayList<>();
 
   StoreAdoption(History history, ClusterDirectory cluster) {
     this.history = history;
     this.cluster = cluster;
   }
 
-  /** Adopts each node in {@code sourceRoot} whose stores are all usable, and completes them. */
-  StateSummary adoptStores(Layout predecessor, Path sourceRoot, Path targetRoot)
-      throws IOException {
-    for (Topology.Node node : cluster.getTopology().nodes()) {
-      if (predecessor
-          .findNode(node.name())
-          .filter(old -> old.shard() == node.shard())
-          .isPresent()) {
-        Path source =
-            new NodeDirectory(sourceRoot.resolve(node.name())).getGenerationPath(predecessor);
-        List<StoreTransfer> transfers =
-            Arrays.stream(cluster.getShardMap().listShardPartitions(node.shard()))
-                .mapToObj(partition ->
-                    new StoreTransfer(
-                        source, ClusterDirectory.createIdentity(predecessor, node), partition))
-                .toList();
-        if (areUsable(transfers)) {
-          resources.addResource(new StoppedDirectory(source));
-          try {
-            openStores(node, transfers, targetRoot.resolve(node.name()));
-          } catch (CorruptDataException damage) {
-            throw RequestException.createInvalid(
-                "a store in %s is damaged; leave its node out, or restore without --adopt (%s)",
-                source, String.valueOf(damage.getMessage()));
-          }
-        }
-      }
-    }
-    if (stores.isEmpty()) {
-      throw RequestException.createInvalid(
-          "%s has no node with usable stores, expected them in NODE/", sourceRoot);
+  /**
+   * Links the stores of {@code sources}, which has some, into {@code targetRoot}, and completes
+   * them.
+   */
+  StateSummary adoptStores(AdoptionSources sources, Path targetRoot) throws IOException {
+    for (var entry : sources.getTransfersByNode().entrySet()) {
+      openStores(entry.getKey(), entry.getValue(), targetRoot.resolve(entry.getKey().name()));
     }
     long minTailPosition =
         stores.stream().mapToLong(adopted -> adopted.tailPosition).min().orElseThrow();
@@ -166,10 +137,6 @@ final class StoreAdoption implements Closeable {
     }
   }
 
-  List<String> listNodeNames() {
-    return nodeNames;
-  }
-
   /** It follows {@link #close}, once the new stores are published. */
   void deleteSources() throws IOException {
     for (AdoptedStore adopted : stores) {
@@ -180,15 +147,6 @@ final class StoreAdoption implements Closeable {
   @Override
   public void close() throws IOException {
     resources.close();
-  }
-
-  private static boolean areUsable(List<StoreTransfer> transfers) throws IOException {
-    for (StoreTransfer transfer : transfers) {
-      if (!transfer.isUsable()) {
-        return false;
-      }
-    }
-    return true;
   }
 
   private void openStores(Topology.Node node, List<StoreTransfer> transfers, Path target)
@@ -203,18 +161,12 @@ final class StoreAdoption implements Closeable {
     for (StoreTransfer transfer : transfers) {
       transfer.linkStore(directory, cluster.createIdentity(node));
       // A failed checkpoint is also raised by close.
-      AdoptedStore adopted =
+      stores.add(
           new AdoptedStore(
               transfer,
               resources.addResource(directory.openStore(transfer.partition(), _ -> {})),
-              maxTailPosition);
-      stores.add(adopted);
-      requireStore(
-          adopted,
-          adopted.store.getBase().range().through() == history.getAfter(),
-          "has another archive than the backup");
+              maxTailPosition));
     }
-    nodeNames.add(node.name());
   }
 
   private void addPlan(DecidedPlan decided) {

@@ -1,9 +1,11 @@
 package com.nightjar.skyway.server.salvage;
 
 import com.nightjar.skyway.model.ArchivedRange;
+import com.nightjar.skyway.model.PlanRecord;
 import com.nightjar.skyway.model.PlanStubs;
 import com.nightjar.skyway.model.PositionInterval;
 import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.Replacement;
 import com.nightjar.skyway.server.maintenance.BackupChain;
 import com.nightjar.skyway.server.maintenance.BackupFile;
 import com.nightjar.skyway.server.maintenance.History;
@@ -11,8 +13,22 @@ import com.nightjar.skyway.server.maintenance.RecordPages;
 import java.io.IOException;
 import java.util.List;
 
-/** A backup or an archive file. */
-record BackupSource(BackupFile file) implements PlanSource {
+/** A backup or an archive file, as far as it is readable and part of this cluster's history. */
+class BackupSource implements PlanSource {
+  final BackupFile file;
+
+  /** Nothing above this position is read. */
+  private final long through;
+
+  /** Whether the file ends before any fork, so that its airspace is one that the cluster had. */
+  final boolean isOwnHistory;
+
+  BackupSource(BackupFile file, long through, boolean isOwnHistory) {
+    this.isOwnHistory = isOwnHistory;
+    this.file = file;
+    this.through = through;
+  }
+
   @Override
   public boolean hasZone(int zone) {
     return true;
@@ -20,15 +36,20 @@ record BackupSource(BackupFile file) implements PlanSource {
 
   /** Only a full backup has the stubs of the plans that its base removes. */
   @Override
-  public List<PositionInterval> listCoveredIntervals() {
+  public List<PositionInterval> listCoveredIntervals(int zone) {
     boolean isFullBackup = !file.isIncremental() && !BackupChain.isArchiveFile(file);
     return List.of(
-        new PositionInterval(isFullBackup ? Positions.ORIGIN : file.getAfter(), file.getThrough()));
+        new PositionInterval(isFullBackup ? Positions.ORIGIN : file.getAfter(), through));
+  }
+
+  @Override
+  public long getStartPosition() {
+    return file.isIncremental() ? file.getAfter() : Positions.ORIGIN;
   }
 
   @Override
   public long getLastPosition() {
-    return file.getThrough();
+    return through;
   }
 
   @Override
@@ -38,20 +59,46 @@ record BackupSource(BackupFile file) implements PlanSource {
 
   @Override
   public RecordPages openPlans(long after) throws IOException {
-    return after < file.getThrough() ? file.openPlans() : List::of;
+    if (after >= through) {
+      return List::of;
+    }
+    RecordPages pages = file.openPlans();
+    return new RecordPages() {
+      private long readPosition = Positions.ORIGIN;
+
+      @Override
+      public List<PlanRecord> readPage() throws IOException {
+        List<PlanRecord> page = readPosition < through ? pages.readPage() : List.of();
+        readPosition = page.isEmpty() ? through : page.getLast().getPosition();
+        return page.stream().filter(record -> record.getPosition() <= through).toList();
+      }
+
+      @Override
+      public void close() throws IOException {
+        pages.close();
+      }
+    };
   }
 
   @Override
   public void scanStubs(ArchivedRange range, History.RecordVisitor visitor) throws IOException {
     History.RecordVisitor filter =
         record -> {
-          if (range.isRemoved(record.getPosition())) {
-            visitor.visitRecord(PlanStubs.createStub(record));
+          if (record.getPosition() <= through && range.isRemoved(record.getPosition())) {
+            boolean isReplacedLater =
+                record.replacement() instanceof Replacement replacement
+                    && through < file.getThrough()
+                    && replacement.position() > through;
+            visitor.visitRecord(
+                PlanStubs.createStub(
+                    isReplacedLater ? new PlanRecord(record.decided(), null) : record));
           }
         };
     file.scanStubs(filter);
     if (file.getAfter() < range.through()) {
-      var _ = file.scanPlans(filter);
+      try (RecordPages pages = openPlans(Positions.ORIGIN)) {
+        pages.visitRecords(filter);
+      }
     }
   }
 

@@ -27,6 +27,7 @@ final class Coverage {
   private final ZoneClasses zoneClasses;
   private final Map<UUID, PositionInterval> intervalByLayout = new HashMap<>();
   private final Set<ShardLog> intactLogs;
+  private final long archivedThrough;
   private final Map<List<Integer>, Long> positionByClass = new HashMap<>();
 
   /**
@@ -43,6 +44,7 @@ final class Coverage {
     this.survivors = survivors;
     this.zoneClasses = zoneClasses;
     this.intactLogs = intactLogs;
+    archivedThrough = configuration.getArchive().range().through();
     for (Layout layout : survivors.layouts.listLayouts()) {
       GenerationRange range = findRange(layout, configuration);
       long endPosition =
@@ -94,8 +96,11 @@ final class Coverage {
     do {
       previousPosition = position;
       for (PlanSource source : survivors.sources) {
-        for (PositionInterval interval : source.listCoveredIntervals()) {
-          if (source.hasZone(zone) && interval.after() <= position) {
+        // A stub stands for its plan only if the history has the change that archives it.
+        long removedThrough = source.getRemovedRange().through();
+        long start = removedThrough > archivedThrough ? removedThrough : Positions.ORIGIN;
+        for (PositionInterval interval : source.listCoveredIntervals(zone)) {
+          if (Math.max(start, interval.after()) <= position) {
             position = Math.max(position, interval.through());
           }
         }

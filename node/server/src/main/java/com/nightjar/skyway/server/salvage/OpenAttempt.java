@@ -5,6 +5,8 @@ import com.nightjar.skyway.model.BinaryReader;
 import com.nightjar.skyway.model.LayoutEdit;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.replica.message.EntryPayload;
+import com.nightjar.skyway.server.maintenance.SalvageState;
+import java.io.IOException;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -12,9 +14,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A surviving attempt whose outcome no store or backup has. */
 final class OpenAttempt {
+  private record Key(UUID layoutId, long position, PlanId id) {}
+
   final Layout layout;
   final long position;
   final EntryPayload payload;
@@ -31,25 +36,31 @@ final class OpenAttempt {
   }
 
   /** Returns the open attempts of {@code survivors} in position order. */
-  static List<OpenAttempt> listAttempts(Survivors survivors) {
-    record Key(UUID layoutId, long position, PlanId id) {}
+  static List<OpenAttempt> listAttempts(Survivors survivors) throws IOException {
     Map<Key, OpenAttempt> attempts = new HashMap<>();
     for (ShardLog log : survivors.logs) {
       log.visitEntries((position, bytes, isCommitted) -> {
         EntryPayload payload = EntryPayload.readFrom(new BinaryReader(bytes));
-        if (IntStream.of(payload.zones())
-            .noneMatch(zone ->
-                survivors.sources.stream().anyMatch(source -> source.hasOutcome(zone, position)))) {
-          OpenAttempt attempt =
-              attempts.computeIfAbsent(
-                  new Key(log.layout.id(), position, payload.plan().id()),
-                  _ -> new OpenAttempt(log.layout, position, payload));
-          attempt.seenShards.set(log.shard);
-          if (isCommitted) {
-            attempt.committedShards.set(log.shard);
+        addPart(
+            new SalvageState.Attempt(log.layout.id(), log.shard, position, payload, isCommitted),
+            log.layout,
+            survivors,
+            attempts);
+      });
+    }
+    for (PlanSource source : survivors.sources) {
+      if (source instanceof EarlierSalvageSource earlier) {
+        for (SalvageState.Attempt part : earlier.listAttempts()) {
+          if (!(survivors.layouts.findLayout(part.layoutId()) instanceof Layout layout)) {
+            throw new IOException(
+                "no input describes layout %s of the plans in doubt in %s; also supply the data directories of that salvage"
+                    .formatted(part.layoutId(), source));
+          }
+          if (!survivors.layouts.isGivenUp(layout.id())) {
+            addPart(part, layout, survivors, attempts);
           }
         }
-      });
+      }
     }
     return attempts.values().stream()
         .sorted(
@@ -57,6 +68,33 @@ final class OpenAttempt {
                 .thenComparing(OpenAttempt::getId)
                 .thenComparing(attempt -> attempt.layout.id()))
         .toList();
+  }
+
+  private static void addPart(
+      SalvageState.Attempt part,
+      Layout layout,
+      Survivors survivors,
+      Map<Key, OpenAttempt> attempts) {
+    long position = part.position();
+    if (IntStream.of(part.payload().zones())
+        .noneMatch(zone ->
+            survivors.sources.stream().anyMatch(source -> source.hasOutcome(zone, position)))) {
+      OpenAttempt attempt =
+          attempts.computeIfAbsent(
+              new Key(layout.id(), position, part.payload().plan().id()),
+              _ -> new OpenAttempt(layout, position, part.payload()));
+      attempt.seenShards.set(part.shard());
+      if (part.isCommitted()) {
+        attempt.committedShards.set(part.shard());
+      }
+    }
+  }
+
+  Stream<SalvageState.Attempt> streamParts() {
+    return seenShards.stream()
+        .mapToObj(shard ->
+            new SalvageState.Attempt(
+                layout.id(), shard, position, payload, committedShards.get(shard)));
   }
 
   PlanId getId() {

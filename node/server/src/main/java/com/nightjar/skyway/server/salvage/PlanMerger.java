@@ -21,12 +21,14 @@ final class PlanMerger {
     final RecordPages pages;
     final Deque<PlanRecord> page = new ArrayDeque<>();
     final int sourceIndex;
+    final long lastPosition;
     long visitedPosition = Positions.ORIGIN;
 
     Cursor(PlanSource source, RecordPages pages, int sourceIndex) {
       this.source = source;
       this.pages = pages;
       this.sourceIndex = sourceIndex;
+      lastPosition = source.getLastPosition();
     }
 
     long getPosition() {
@@ -44,7 +46,8 @@ final class PlanMerger {
    *     a plan that its home partition lost, and which is no longer part of the history
    */
   PlanMerger(List<PlanSource> sources, boolean wasForced) {
-    this.sources = sources;
+    this.sources =
+        sources.stream().sorted(Comparator.comparingLong(PlanSource::getStartPosition)).toList();
     this.wasForced = wasForced;
   }
 
@@ -55,20 +58,24 @@ final class PlanMerger {
           new PriorityQueue<>(
               Comparator.comparingLong(Cursor::getPosition)
                   .thenComparingInt(cursor -> cursor.sourceIndex));
-      List<Cursor> coveringCursors = new ArrayList<>();
-      for (int index = 0; index < sources.size(); index++) {
-        PlanSource source = sources.get(index);
-        Cursor cursor = new Cursor(source, resources.addResource(source.openPlans(after)), index);
-        enqueueCursor(cursor, queue);
-        if (!source.listCoveredIntervals().isEmpty()) {
-          coveringCursors.add(cursor);
+      List<Cursor> cursors = new ArrayList<>();
+      int openedCount = 0;
+      while (openedCount < sources.size() || !queue.isEmpty()) {
+        // Hundreds of incremental backups are open only in turn.
+        if (openedCount < sources.size()
+            && (queue.isEmpty()
+                || sources.get(openedCount).getStartPosition() < queue.element().getPosition())) {
+          PlanSource source = sources.get(openedCount);
+          cursors.removeIf(cursor -> cursor.lastPosition <= source.getStartPosition());
+          cursors.add(
+              new Cursor(source, resources.addResource(source.openPlans(after)), openedCount++));
+          enqueueCursor(cursors.getLast(), queue);
+          continue;
         }
-      }
-      while (!queue.isEmpty()) {
         PlanSource holder = queue.element().source;
         DecidedPlan plan = queue.element().page.getFirst().decided();
         removeCopies(plan, holder, queue);
-        if (plan.position() > after && isInHistory(plan, holder, coveringCursors)) {
+        if (plan.position() > after && isInHistory(plan, holder, cursors)) {
           visitor.visitPlan(plan);
         }
       }
@@ -110,6 +117,8 @@ final class PlanMerger {
   private static void enqueueCursor(Cursor cursor, PriorityQueue<Cursor> queue) throws IOException {
     if (!cursor.page.isEmpty() || cursor.page.addAll(cursor.pages.readPage())) {
       queue.add(cursor);
+    } else {
+      cursor.pages.close();
     }
   }
 }

@@ -2,6 +2,7 @@ package com.nightjar.skyway.server.salvage;
 
 import com.nightjar.skyway.model.ArchivedRange;
 import com.nightjar.skyway.model.PositionInterval;
+import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.server.maintenance.History;
 import com.nightjar.skyway.server.maintenance.RecordPages;
 import java.io.IOException;
@@ -9,11 +10,19 @@ import java.util.List;
 
 /** A store or a file with verdicts. Its {@code toString} is its path. */
 interface PlanSource {
-  /** Returns whether the source receives every plan that touches {@code zone}. */
+  /** Returns whether the source receives the plans that touch {@code zone}. */
   boolean hasZone(int zone);
 
-  /** Returns the positions at which it has each such plan, its stub or its deferred attempt. */
-  List<PositionInterval> listCoveredIntervals();
+  /**
+   * Returns the positions at which it has each plan of this cluster that touches {@code zone}, its
+   * stub or its open attempt. Elsewhere, a plan's absence proves nothing.
+   */
+  List<PositionInterval> listCoveredIntervals(int zone);
+
+  /** Returns a position at or below which the source has nothing. */
+  default long getStartPosition() {
+    return Positions.ORIGIN;
+  }
 
   /** Returns a position above which the source has nothing. */
   long getLastPosition();
@@ -34,9 +43,9 @@ interface PlanSource {
    * its verdict.
    */
   default boolean hasOutcome(int zone, long position) {
-    for (PositionInterval interval : listCoveredIntervals()) {
+    for (PositionInterval interval : listCoveredIntervals(zone)) {
       if (interval.containsPosition(position)) {
-        return hasZone(zone);
+        return true;
       }
     }
     return false;

@@ -1,10 +1,12 @@
 package com.nightjar.skyway.server.salvage;
 
 import com.nightjar.skyway.membership.Layout;
+import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.replica.GenerationStatus;
+import com.nightjar.skyway.server.maintenance.SalvageState;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -12,6 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * What the survivors prove of the old cluster's history: verdicts, known positions and plans in
@@ -60,6 +63,22 @@ final class Reconstruction {
         survivors, zoneClasses, plans.createConfiguration(), attempts, Set.copyOf(logs));
   }
 
+  /** Returns what a repeated salvage needs besides the verdicts. */
+  SalvageState createState() throws IOException {
+    Coverage closed = createCoverage(Set.of());
+    return new SalvageState(
+        lastPosition,
+        survivors.layouts.listLayouts().stream()
+            .map(layout ->
+                new SalvageState.KnownPositions(
+                    layout.id(),
+                    IntStream.range(0, layout.shardMap().getPartitionCount())
+                        .mapToObj(partition -> closed.getPartitionPosition(layout, partition))
+                        .toList()))
+            .toList(),
+        attempts.stream().flatMap(OpenAttempt::streamParts).toList());
+  }
+
   /** Returns the attempts that may have had any verdict, in position order. */
   List<OpenAttempt> listAttemptsInDoubt() {
     return attempts;
@@ -86,6 +105,19 @@ final class Reconstruction {
                     .anyMatch(log -> log.layout.id().equals(layout.id()) && log.hasEntries()))
         .toList()
         .getLast();
+  }
+
+  /** A backup may have corridors that were added after the last known layout. */
+  Airspace findLastAirspace() throws IOException {
+    Airspace airspace = findLastLayout().airspace();
+    for (PlanSource source : survivors.sources) {
+      if (source instanceof BackupSource backup
+          && backup.file.getAirspace().getCorridorRevision() > airspace.getCorridorRevision()
+          && backup.isOwnHistory) {
+        airspace = backup.file.getAirspace();
+      }
+    }
+    return airspace;
   }
 
   private void addStoredPlan(DecidedPlan plan) {
@@ -150,6 +182,7 @@ final class Reconstruction {
   /** Trusts the logs of a quorum, unless another source proves that they are old copies. */
   private void selectIntactLogs(Coverage closed) throws IOException {
     Layout lastLayout = findLastLayout();
+    Airspace airspace = findLastAirspace();
     intactLogs.clear();
     for (ShardLog log : survivors.logs) {
       if (log.learner.hasQuorum()
@@ -165,7 +198,7 @@ final class Reconstruction {
                 !log.hasEntry(plan.position())
                     && closed.getInterval(log.layout).containsPosition(plan.position())
                     && zoneClasses
-                        .expandZones(plans.listZones(plan.plan(), lastLayout.airspace()))
+                        .expandZones(plans.listZones(plan.plan(), airspace))
                         .anyMatch(zone ->
                             log.hasZone(zone) && plan.position() > closed.getKnownPosition(zone))));
   }

@@ -4,6 +4,7 @@ import com.nightjar.skyway.api.ConflictAnswer;
 import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.membership.Layout;
+import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.model.Constraint;
@@ -42,6 +43,7 @@ public final class Salvage {
   private final Reconstruction reconstruction;
   private final Coverage coverage;
   private final Layout layout;
+  private final Airspace airspace;
   private final long cut;
   private final SalvagedHistory history;
   private final LaterVersions laterVersions;
@@ -54,6 +56,7 @@ public final class Salvage {
     reconstruction = new Reconstruction(survivors, progress);
     coverage = reconstruction.createCoverage();
     layout = reconstruction.findLastLayout();
+    airspace = reconstruction.findLastAirspace();
     long knownPosition =
         Math.min(coverage.getLowestPosition(_ -> true), reconstruction.getLastPosition());
     cut =
@@ -64,8 +67,8 @@ public final class Salvage {
         new SalvagedHistory(
             survivors,
             reconstruction,
-            layout.airspace(),
-            new History.Loss(request.cluster().getClusterId(), cut),
+            airspace,
+            new History.Loss(request.cluster().getClusterId(), cut, reconstruction.createState()),
             progress);
     if (knownPosition < history.getAfter()) {
       throw new IOException(
@@ -161,8 +164,7 @@ public final class Salvage {
 
   private OverloadRepair.Result repairOverloads() {
     progress.accept("checking that the live plans fit together");
-    return new OverloadRepair(layout.airspace(), reconstruction, coverage, laterVersions)
-        .repairPlans();
+    return new OverloadRepair(airspace, reconstruction, coverage, laterVersions).repairPlans();
   }
 
   private List<SalvageReport.Withdrawal> fileWithdrawals(OverloadRepair.Result repair) {
@@ -173,7 +175,7 @@ public final class Salvage {
       withdrawals.add(
           new SalvageReport.Withdrawal(
               withdrawal.plan().getId(),
-              ConflictAnswer.of(withdrawal.verdict(), layout.airspace()),
+              ConflictAnswer.of(withdrawal.verdict(), airspace),
               withdrawal.replacement().id(),
               replacement.findEnclosingWindow() == null ? null : replacement,
               withdrawal.plan().plan().decodePlan()));
@@ -237,9 +239,7 @@ public final class Salvage {
             .filter(zone -> !incomplete.contains(layout.shardMap().getPartition(zone)))
             .boxed()
             .toList(),
-        laterVersions.listMissingIds().reversed().stream()
-            .limit(DamagedZones.MAX_REPLACED_PLAN_COUNT)
-            .toList());
+        laterVersions.listMissingIds());
   }
 
   /**
@@ -248,11 +248,15 @@ public final class Salvage {
    */
   private boolean recordDamage(DamagedZones newDamage) throws IOException {
     Configuration configuration = reconstruction.plans.createConfiguration();
-    DamagedZones damage = configuration.getDamagedZones().addZones(newDamage);
-    if (!damage.equals(configuration.getDamagedZones())) {
-      Plan change =
-          new ConfigurationChange(configuration.getVersion(), damage).toPlan(OPERATOR, REFERENCE);
-      var _ = history.admitPlan(PlanCodec.encodePlan(change, layout.airspace()));
+    DamagedZones damage = configuration.getDamagedZones();
+    long version = configuration.getVersion();
+    for (DamagedZones part : newDamage.splitReplacedPlans()) {
+      DamagedZones next = damage.addZones(part);
+      if (!next.equals(damage)) {
+        Plan change = new ConfigurationChange(version++, next).toPlan(OPERATOR, REFERENCE);
+        var _ = history.admitPlan(PlanCodec.encodePlan(change, airspace));
+      }
+      damage = next;
     }
     return !damage.equals(DamagedZones.NONE);
   }

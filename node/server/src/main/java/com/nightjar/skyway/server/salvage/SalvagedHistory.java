@@ -50,7 +50,7 @@ final class SalvagedHistory implements History {
 
   /** Admits {@code plan} above all others, and returns its position. */
   long admitPlan(EncodedPlan plan) {
-    Evidence evidence = new Evidence(Evidence.Path.RESIDUE, lastPosition, 0);
+    Evidence evidence = createEvidence(lastPosition);
     lastPosition = getThrough();
     addedPlans.add(
         new DecidedPlan(
@@ -59,6 +59,23 @@ final class SalvagedHistory implements History {
             Verdict.ADMITTED,
             evidence));
     return lastPosition;
+  }
+
+  /**
+   * Returns whether {@code plan} has the position and the evidence that {@link #admitPlan} gives.
+   */
+  static boolean mayBeFiledBySalvage(DecidedPlan plan) {
+    long frontier = plan.evidence().frontier();
+    return plan.position() == getNextPosition(frontier)
+        && plan.evidence().equals(createEvidence(frontier));
+  }
+
+  private static Evidence createEvidence(long frontier) {
+    return new Evidence(Evidence.Path.RESIDUE, frontier, 0);
+  }
+
+  private static long getNextPosition(long position) {
+    return Positions.createPosition(Positions.getMicros(position) + 1, 0);
   }
 
   /** Visits the plans above {@code after} that a store or backup has. */
@@ -74,7 +91,7 @@ final class SalvagedHistory implements History {
   /** It exceeds every plan's position, which therefore lies inside the lost range. */
   @Override
   public long getThrough() {
-    return Positions.createPosition(Positions.getMicros(lastPosition) + 1, 0);
+    return getNextPosition(lastPosition);
   }
 
   @Override

@@ -90,8 +90,8 @@ final class StoreSource implements PlanSource {
   }
 
   @Override
-  public List<PositionInterval> listCoveredIntervals() {
-    return coveredIntervals;
+  public List<PositionInterval> listCoveredIntervals(int zone) {
+    return hasZone(zone) ? coveredIntervals : List.of();
   }
 
   @Override
@@ -117,7 +117,7 @@ final class StoreSource implements PlanSource {
             store.scanPlans(
                 interval.after(),
                 interval.through(),
-                plan -> visitor.test(new PlanRecord(plan, null))));
+                plan -> isFromAdoption(plan) || visitor.test(new PlanRecord(plan, null))));
   }
 
   @Override
@@ -140,6 +140,13 @@ final class StoreSource implements PlanSource {
   @Override
   public String toString() {
     return store.toString();
+  }
+
+  /** A failed {@code restore --adopt} leaves a salvage's own plans beyond the checkpoint. */
+  private boolean isFromAdoption(DecidedPlan plan) {
+    return store.getCheckpointPosition() != Positions.ORIGIN
+        && plan.position() > store.getCheckpointPosition()
+        && SalvagedHistory.mayBeFiledBySalvage(plan);
   }
 
   private PlanRecord createStub(DecidedPlan plan) {

@@ -1,14 +1,14 @@
 package com.nightjar.skyway.server.salvage;
 
 import com.nightjar.skyway.membership.Layout;
+import com.nightjar.skyway.model.PositionInterval;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
+import com.nightjar.skyway.server.cluster.ClusterOrigin;
 import com.nightjar.skyway.server.cluster.Lineage;
 import com.nightjar.skyway.server.cluster.NodeDirectory;
 import com.nightjar.skyway.server.cluster.NodeLayoutCopy;
 import com.nightjar.skyway.server.cluster.StartPositions;
-import com.nightjar.skyway.server.maintenance.BackupChain;
-import com.nightjar.skyway.server.maintenance.BackupFile;
 import com.nightjar.skyway.storage.DataDirectory;
 import com.nightjar.skyway.storage.Directories;
 import com.nightjar.skyway.storage.Resources;
@@ -67,9 +67,10 @@ final class Survivors implements Closeable {
         sources.addAll(entry.getValue().listSources());
         logs.add(entry.getValue().combineLogs());
       }
-      for (Path file : sortPaths(BackupChain.listFiles(request.backupPaths()))) {
-        addBackup(new BackupFile(file));
-      }
+      sources.addAll(
+          new BackupInputs(request.cluster(), layouts, damagedFiles::add)
+              .listSources(request.backupPaths(), progress));
+      addOrigin();
     } catch (IOException | RuntimeException error) {
       resources.close();
       throw error;
@@ -144,13 +145,17 @@ final class Survivors implements Closeable {
         .addDirectory(directory, node, !request.isMissing(nodeName));
   }
 
-  private void addBackup(BackupFile file) throws IOException {
-    if (file.findLineage() instanceof Lineage lineage
-        && !lineage.sessionKey().equals(getLineage().sessionKey())) {
-      throw new IOException(
-          "%s belongs to another cluster than %s".formatted(file, request.cluster().getPath()));
+  private void addOrigin() {
+    long originPosition = request.cluster().getOrigin().position();
+    for (ClusterOrigin.LostRange range : request.cluster().getOrigin().lostRanges()) {
+      if (range.before() == originPosition) {
+        sources.add(
+            new OriginSource(
+                request.cluster().getPath(),
+                new PositionInterval(range.keptThrough(), originPosition),
+                Math.max(originPosition, startPositions.findLowestPosition())));
+      }
     }
-    sources.add(new BackupSource(file));
   }
 
   /** Without an identity file the directory's name is used, which the log's owner then confirms. */

@@ -1,0 +1,56 @@
+# What each input of a salvage proves
+
+## Problem
+
+`PlanSource` said that a backup covers every zone from the origin through its last position. The absence of a plan in a covered range voids its log entries, and its presence elsewhere is a fork.
+That claim is false for three kinds of file, and five reported bugs came from it: a salvage's own result (which lacks plans above its cut, and has plans that the cluster never had), a predecessor's backup
+(whose end a restore gave up), and a backup whose archive the cluster never committed (which has only stubs of plans that the cluster needs whole; found by reading).
+
+Each source now states its intervals for each zone, and `BackupInputs` decides which part of a file is this cluster's history.
+
+## Which history
+
+| option | result |
+|---|---|
+| The cluster's id in each backup | `/v1/cluster` has none, and no released file has one. It would also not tell where a predecessor's file ends. |
+| Refuse a predecessor's backup | Its prefix is often the only copy of a lost shard's old plans. |
+| **Compare the lost ranges** | Every restore adds one. A range that only one side has is a fork at its start. It works for all files since format 3; for earlier ones the file's end is compared with the range. |
+
+A range is identified by its start and its kept end, because a first start extends its other end. A shorter range of the same backup is that of an earlier restore.
+Two salvages of one cluster can have equal ranges, so the restored one is recognised by the origin's digest. `OriginSource` states that the cluster's own range is empty, which lets its logs continue the restored backup,
+and turns any plan in there into a fork. We did not add a check for duplicate ids: only live plans are in memory, and a history of 0.3.0 with a duplicate could then not be salvaged at all.
+
+**Limit.** A backup of a *later* restore of the same file, such as a drill, has a longer range, as the cluster's own backups may. Only a surviving store contradicts it.
+
+## A repeated salvage
+
+| option | result |
+|---|---|
+| `--adopt` keeps the old stores | The two stores share their block files, in which the successor appends and punches holes. |
+| The first result covers only through its cut | Sound, and used for files of 0.4.0. But the healthy shards' logs no longer continue it, so they turn incomplete, and the deferred attempts of the moved stores are gone. |
+| Read the report beside the file | It is optional, and has no log entries. |
+| **`SalvageState` in the header** | The end of the cluster's plans, each partition's known position in each layout, and the attempts in doubt. 0.4.0 ignores the bytes. |
+
+The stored positions are those that hold even if the logs were old copies. A first idea stored `complete` too; a later disk that disproves the quorum would then be refused as a fork.
+In a file of 0.4.0 the salvage's own plans are recognised by their consecutive positions and their evidence. A mistake there drops a plan above the cut, which the report covers.
+
+## The end of a log
+
+| option | result |
+|---|---|
+| Doubt all but filler and intact old frames | A recycled file usually continues in the middle of an old frame, whose start is overwritten. With frames of k blocks, (k - 1) / k of all healthy logs would prove nothing. |
+| Fill a recycled file again | It doubles the log's writes. |
+| One filler block at a clean stop | It does not help after a power failure, which is when disks are lost. |
+| **The padding repeats the first 8 bytes of the next block** | No further I/O, and 0.4.0 ignores the padding. The writer keeps 32 KiB for each segment file. |
+
+One frame in 512 has no such padding; if it is the last, and old content follows mid-frame, that log does not count toward `complete`. Logs of 0.4.0 are judged by the first row.
+
+## Adoption
+
+| option | result |
+|---|---|
+| Repair a defective store in place | Each kind of defect needs its own repair, which is how the bugs arose. |
+| Rebuild only the defective partitions | The archived plans' digest is divided among the partitions, and the share of a rebuilt one is unknown to a second machine. |
+| **Verify every file; skip a defective node; build everything if a shard has no other** | The fallback is the plain restore, and leaves the sources in place. |
+
+**Cost.** A salvage reads each backup once more. `--adopt` reads every block, table and run of each node once, where it read 60 s of plans.

@@ -1,0 +1,133 @@
+package com.nightjar.skyway.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.Constraint;
+import com.nightjar.skyway.model.DamagedZones;
+import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Reservation;
+import com.nightjar.skyway.model.Window;
+import com.nightjar.skyway.server.cluster.ClusterDirectory;
+import com.nightjar.skyway.server.maintenance.BackupFile;
+import com.nightjar.skyway.storage.Directories;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The backups that a salvage gets: of predecessors, in directories, and damaged ones. */
+final class SalvageBackupTest {
+  private final SmallAirspace airspace = new SmallAirspace(2, 1, 0);
+  @TempDir private Path directory;
+
+  @SuppressWarnings("NullAway.Init") // It needs the directory.
+  private ModelCluster cluster;
+
+  @BeforeEach
+  void createCluster() throws Exception {
+    cluster = ModelCluster.createCluster(directory, 1, 2, 1);
+  }
+
+  @Test
+  void readsBackupOfPredecessorOnlyUpToTheRestore() throws Exception {
+    DecidedPlan kept = cluster.submitPlan(createFlight("kept", 1, 0, List.of()));
+    Path early = writeBackup("early");
+    DecidedPlan lost = cluster.submitPlan(createFlight("lost", 0, 0, List.of()));
+    Path late = writeBackup("late");
+    cluster.clock.unixMicros += 1_000_000;
+    cluster = cluster.restoreCluster(List.of(early), directory.resolve("successor"), null);
+    Directories.deleteTree(cluster.dataRoot);
+    Files.createDirectory(cluster.dataRoot);
+
+    SalvageResult result = salvageCluster(late);
+
+    assertThat(result.findPlan(kept.getId())).isNotNull();
+    assertThat(result.findPlan(lost.getId())).isNull();
+    assertThat(result.report.damagedFiles()).singleElement().asString().contains("late", "restore");
+  }
+
+  @Test
+  void readsChainsInSubdirectoriesAroundDamagedFile() throws Exception {
+    DecidedPlan first = cluster.submitPlan(createFlight("first", 0, 0, List.of()));
+    Path damaged = writeBackup("backups/2027-W01/1.backup");
+    Files.write(damaged, Arrays.copyOf(Files.readAllBytes(damaged), (int) Files.size(damaged) - 1));
+    Path full = writeBackup("backups/2027-W02/1.backup");
+    DecidedPlan second = cluster.submitPlan(createFlight("second", 1, 0, List.of()));
+    cluster.writeBackup(full.resolveSibling("2.backup"), new BackupFile(full));
+
+    SalvageResult result = salvageCluster(directory.resolve("backups"));
+
+    assertThat(result.listStoredPlans())
+        .extracting(DecidedPlan::getId)
+        .containsExactly(first.getId(), second.getId());
+    assertThat(result.report.damagedFiles()).singleElement().asString().contains("2027-W01");
+  }
+
+  @Test
+  void refusesPathWithoutBackup() throws Exception {
+    Files.createDirectories(directory.resolve("backups/2027-W01"));
+
+    assertThatThrownBy(() -> salvageCluster(directory.resolve("backups")))
+        .hasMessageContaining("has no readable backup");
+  }
+
+  @Test
+  void usesCorridorsOfBackupThatTheClusterDirectoryPredates() throws Exception {
+    ClusterDirectory outdated = cluster.directory;
+    cluster.changeLayout(1, /* addsCorridors= */ true);
+    Constraint closure =
+        new Constraint.CorridorConstraint(
+            ScriptedCluster.WINDOW, true, List.of(SmallAirspace.getCorridorName(2, 0)), 1);
+    DecidedPlan plan = cluster.submitPlan(Plan.ofConstraints("city", "closure", List.of(closure)));
+    Path backup = writeBackup("backup");
+    cluster.directory = outdated;
+
+    Path salvaged = salvageCluster(backup).backup.getPath();
+
+    for (Path file : List.of(backup, salvaged)) {
+      Path output = directory.resolve("restored-" + file.getFileName());
+      assertThat(
+              cluster.restoreCluster(List.of(file), output, null).getRule().isActive(plan.getId()))
+          .isTrue();
+    }
+  }
+
+  @Test
+  void protectsMoreReplacedPlansThanOneChangeHolds() throws Exception {
+    List<PlanId> lostIds = new ArrayList<>();
+    for (int slot = 0; slot <= DamagedZones.MAX_REPLACED_PLAN_COUNT; slot++) {
+      lostIds.add(cluster.submitPlan(createFlight("flight-" + slot, 3, slot, List.of())).getId());
+      var _ =
+          cluster.submitPlan(createFlight("flight-" + slot, 0, slot, List.of(lostIds.getLast())));
+    }
+    int lostShard = cluster.directory.getShardMap().getHomeShard(lostIds.getFirst());
+    cluster.writeStores(cluster.directory.getTopology().nodes().get(1 - lostShard));
+
+    assertThat(lostIds).allMatch(salvageCluster().getConfiguration()::isLostAndReplaced);
+  }
+
+  private Plan createFlight(String reference, int metro, int slot, List<PlanId> targets) {
+    Window window = ScriptedCluster.WINDOW.shiftWindow(TimeUnit.MINUTES.toNanos(slot));
+    Reservation reservation = new Reservation(CellSet.of(airspace.getCell(metro, 0)), 1, window);
+    return new Plan("operator", reference, 1, 57, false, List.of(reservation), List.of(), targets);
+  }
+
+  private Path writeBackup(String name) throws IOException {
+    cluster.writeBackup(directory.resolve(name), null);
+    return directory.resolve(name);
+  }
+
+  private SalvageResult salvageCluster(Path... backups) throws IOException {
+    return cluster.salvageCluster(List.of(backups), directory.resolve("salvaged"));
+  }
+}

@@ -32,13 +32,16 @@ def test_bare_majority_decides_every_plan_while_log_writes_are_slow(write_second
         assert count_by_status[200] == 100, count_by_status
 
 
-def test_node_with_an_unreadable_file_recovers_from_its_peers():
+@pytest.mark.parametrize(
+    "pattern", ["state/store/plans.blocks", "state/store/plans.descriptors", "state/store/index/*.sst", "identity.*"]
+)
+def test_node_with_an_unreadable_file_recovers_from_its_peers(pattern):
     with create_small_cluster(init_options=["--partitions=1"]) as cluster:
         node = cluster.names[0]
         cluster.submit_plan(create_indexed_flight("first", 0))
         cluster.terminate_nodes(node)
         faults = DiskFaults(cluster.directory)
-        faults.fail_reads(cluster.get_data_directory(node) / "state/store/plans.blocks")
+        faults.fail_reads(max(cluster.get_data_directory(node).glob(pattern)))
 
         def has_exited():
             return cluster.processes[node].poll() is not None

@@ -8,23 +8,16 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and checks the blocks of a checkpoint. It is thread-safe. */
 final class BlockReader implements Closeable {
-  /** Descriptors are mapped in regions of this many, so that growth maps only the last again. */
-  private static final int REGION_DESCRIPTOR_COUNT = 1 << 14;
-
   private final Supplier<ArchivedRange> getRemovedRange;
   private final Path dataFile;
-  private final Path descriptorFile;
   private final FileChannel dataChannel;
-  private final FileChannel descriptorChannel;
-  private final Map<Integer, ByteBuffer> regions = new ConcurrentHashMap<>();
+  private final DescriptorReader descriptors;
   private final RepairedBlocks repairedBlocks;
   private volatile long blockCount;
   private volatile Checkpoint checkpoint = Checkpoint.EMPTY;
@@ -34,9 +27,8 @@ final class BlockReader implements Closeable {
     this.getRemovedRange = getRemovedRange;
     repairedBlocks = new RepairedBlocks(directory);
     dataFile = directory.resolve(BlockWriter.DATA_FILE_NAME);
-    descriptorFile = directory.resolve(BlockWriter.DESCRIPTOR_FILE_NAME);
     dataChannel = FileChannel.open(dataFile, StandardOpenOption.READ);
-    descriptorChannel = FileChannel.open(descriptorFile, StandardOpenOption.READ);
+    descriptors = new DescriptorReader(directory.resolve(BlockWriter.DESCRIPTOR_FILE_NAME));
   }
 
   void setBlockCount(long blockCount) {
@@ -82,13 +74,12 @@ final class BlockReader implements Closeable {
   }
 
   BlockDescriptor readDescriptor(long index) {
-    BlockDescriptor descriptor =
-        BlockDescriptor.decodeDescriptor(
-            getRegion(index).slice(getRegionOffset(index), BlockDescriptor.BYTES));
-    if (descriptor == null) {
-      throw new CorruptDataException(descriptorFile, "checksum mismatch in descriptor " + index);
-    }
-    return descriptor;
+    return descriptors.readDescriptor(index, blockCount);
+  }
+
+  /** See {@link DescriptorReader#clearCache}. */
+  void clearCache() {
+    descriptors.clearCache();
   }
 
   /** Returns whether a block may have been freed. The one at the end of the range never is. */
@@ -114,17 +105,24 @@ final class BlockReader implements Closeable {
     if (block == null && repairBlock.test(findBlockIndex(descriptor.lastPosition()))) {
       block = findIntactBlock(descriptor);
     }
+    return block != null ? block : requireOriginal(descriptor);
+  }
+
+  /** Repeats a failed read, which can be transient, and then is no corruption. */
+  PlanBlock requireOriginal(BlockDescriptor descriptor) {
     try {
-      // A failed read can be transient, and then is no corruption.
-      block = block != null ? block : readOriginal(descriptor);
+      if (verifyBlock(
+              descriptor,
+              ReadCheck.readRange(
+                  dataFile, dataChannel, descriptor.offset(), descriptor.byteCount()))
+          instanceof PlanBlock block) {
+        return block;
+      }
     } catch (IOException exception) {
       throw new UncheckedIOException("cannot read " + dataFile, exception);
     }
-    if (block == null) {
-      throw new CorruptDataException(
-          dataFile, "checksum mismatch in the block at offset " + descriptor.offset());
-    }
-    return block;
+    throw new CorruptDataException(
+        dataFile, "checksum mismatch in the block at offset " + descriptor.offset());
   }
 
   /** Like {@link #readBlock}, but returns null instead of starting a repair. */
@@ -148,7 +146,12 @@ final class BlockReader implements Closeable {
   private @Nullable PlanBlock readOriginal(BlockDescriptor descriptor) throws IOException {
     ByteBuffer buffer = ByteBuffer.allocate(descriptor.byteCount());
     return DurableFiles.readFully(dataChannel, buffer, descriptor.offset())
-            && DurableFiles.computeChecksum(buffer, 0, buffer.limit()) == descriptor.checksum()
+        ? verifyBlock(descriptor, buffer)
+        : null;
+  }
+
+  private static @Nullable PlanBlock verifyBlock(BlockDescriptor descriptor, ByteBuffer buffer) {
+    return DurableFiles.computeChecksum(buffer, 0, buffer.limit()) == descriptor.checksum()
         ? new PlanBlock(buffer.array(), 0, buffer.limit())
         : null;
   }
@@ -156,7 +159,7 @@ final class BlockReader implements Closeable {
   @Override
   public void close() throws IOException {
     dataChannel.close();
-    descriptorChannel.close();
+    descriptors.close();
   }
 
   /**
@@ -167,38 +170,12 @@ final class BlockReader implements Closeable {
     long resultIndex =
         BinarySearch.findFirstIndex(
             blockCount,
-            index -> getRegion(index).getLong(getRegionOffset(index) + fieldOffset) >= minValue);
+            index -> descriptors.readUncheckedField(index, blockCount, fieldOffset) >= minValue);
     for (long index = Math.max(0, resultIndex - 1);
         index <= resultIndex && index < blockCount;
         index++) {
       readDescriptor(index);
     }
     return resultIndex;
-  }
-
-  private static int getRegionOffset(long index) {
-    return (int) (index % REGION_DESCRIPTOR_COUNT) * BlockDescriptor.BYTES;
-  }
-
-  /**
-   * Returns the mapping that includes descriptor {@code index}. The collector unmaps an old one.
-   */
-  private ByteBuffer getRegion(long index) {
-    int regionIndex = (int) (index / REGION_DESCRIPTOR_COUNT);
-    ByteBuffer region = regions.get(regionIndex);
-    if (region == null || region.limit() <= getRegionOffset(index)) {
-      long firstIndex = (long) regionIndex * REGION_DESCRIPTOR_COUNT;
-      long byteCount =
-          Math.min(REGION_DESCRIPTOR_COUNT, blockCount - firstIndex) * BlockDescriptor.BYTES;
-      try {
-        region =
-            descriptorChannel.map(
-                FileChannel.MapMode.READ_ONLY, firstIndex * BlockDescriptor.BYTES, byteCount);
-        regions.put(regionIndex, region);
-      } catch (IOException exception) {
-        throw new UncheckedIOException("cannot map " + descriptorFile, exception);
-      }
-    }
-    return region;
   }
 }

@@ -47,9 +47,15 @@ final class BlockRepairer {
     return repairedCount.get();
   }
 
-  /** Repairs a block and its damaged neighbours, and returns whether it did. */
-  boolean repairBlock(long index) {
-    Checkpoint checkpoint = blocks.getCheckpoint();
+  /** The damaged blocks [startIndex, endIndex). */
+  private record Run(long startIndex, long endIndex, List<BlockDescriptor> descriptors) {}
+
+  /** Returns whether the damage around a block is too long for {@link #repairBlock}. */
+  boolean exceedsRepairLimit(long index) {
+    return !isShort(findRun(index, blocks.getCheckpoint()).descriptors());
+  }
+
+  private Run findRun(long index, Checkpoint checkpoint) {
     List<BlockDescriptor> run = new ArrayList<>(List.of(blocks.readDescriptor(index)));
     long endIndex = index + 1;
     long startIndex = index;
@@ -59,11 +65,21 @@ final class BlockRepairer {
     while (startIndex > 0 && isDamaged(startIndex - 1) && isShort(run)) {
       run.addFirst(blocks.readDescriptor(--startIndex));
     }
-    PlanBlock next = endIndex == checkpoint.blockCount() ? null : findBlock(endIndex);
-    PlanBlock previous = startIndex == 0 ? null : findBlock(startIndex - 1);
+    return new Run(startIndex, endIndex, run);
+  }
+
+  /** Repairs a block and its damaged neighbours, and returns whether it did. */
+  boolean repairBlock(long index) {
+    Checkpoint checkpoint = blocks.getCheckpoint();
+    Run damage = findRun(index, checkpoint);
+    List<BlockDescriptor> run = damage.descriptors();
     if (!isShort(run)) {
       return false;
     }
+    long startIndex = damage.startIndex();
+    PlanBlock next =
+        damage.endIndex() == checkpoint.blockCount() ? null : findBlock(damage.endIndex());
+    PlanBlock previous = startIndex == 0 ? null : findBlock(startIndex - 1);
     long after =
         startIndex == 0 ? Positions.ORIGIN : blocks.readDescriptor(startIndex - 1).lastPosition();
     StateSummary endSummary =

@@ -55,10 +55,12 @@ public final class BlockScrubber {
 
   /**
    * Checks about 1 MiB, and returns false if that ends a pass. It raises {@link
-   * CorruptDataException} for a damaged descriptor, which no peer can replace.
+   * CorruptDataException} for a damaged descriptor or a long run of damaged blocks, which no peer
+   * can replace.
    */
   @SuppressWarnings("NonAtomicVolatileUpdate") // One thread writes.
   public boolean scrubNextBlocks() throws IOException {
+    blocks.clearCache();
     List<BlockDescriptor> descriptors = selectNextBlocks();
     if (descriptors.isEmpty() && nextIndex >= blocks.getBlockCount()) {
       lastPassDamagedCount = passDamagedCount;
@@ -72,8 +74,12 @@ public final class BlockScrubber {
       if (!blocks.isBlockRemoved(index, store.getBase().range())
           && blocks.getRepairedBlocks().findBlock(descriptor) == null) {
         // A failed repair has waited for its timeout, so the rest of the step is only counted.
+        boolean isAttempted = mayRepair;
         mayRepair = mayRepair && repairer.repairBlock(index);
         passDamagedCount += mayRepair ? 0 : 1;
+        if (isAttempted && !mayRepair && repairer.exceedsRepairLimit(index)) {
+          var _ = blocks.requireOriginal(descriptor);
+        }
       }
     }
     if (!mayRepair) {

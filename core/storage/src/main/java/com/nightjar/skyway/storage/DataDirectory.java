@@ -8,6 +8,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -117,11 +118,20 @@ public final class DataDirectory implements Closeable {
     DurableFiles.createDirectory(getStateDirectory());
     DurableFiles.restrictDirectory(getStateDirectory());
     completeRewind(getStoreDirectory(partition));
-    return DiskPlanStore.open(
-        getStoreDirectory(partition),
-        identity.createStoreIdentity(partition, identityFile.getFormat1Fingerprints()),
-        identity.shardMap(),
-        failureHandler);
+    List<SetAsideBlocks> replacedStores =
+        Directories.listDirectories(root, SET_ASIDE_PREFIX + "*").stream()
+            .map(state ->
+                new SetAsideBlocks(
+                    state.resolve(identity.getStoreName(partition)), SetAsideBlocks.RESERVE_BYTES))
+            .toList();
+    DiskPlanStore store =
+        DiskPlanStore.open(
+            getStoreDirectory(partition),
+            identity.createStoreIdentity(partition, identityFile.getFormat1Fingerprints()),
+            identity.shardMap(),
+            failureHandler);
+    store.setReplacedStores(replacedStores);
+    return store;
   }
 
   /**

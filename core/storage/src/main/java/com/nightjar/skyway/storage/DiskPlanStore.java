@@ -87,6 +87,9 @@ public final class DiskPlanStore implements PlanStore, Closeable {
   /** The deferred attempts of the last checkpoint. The store thread owns it. */
   private List<DeferredAttempt> durableAttempts;
 
+  private volatile long indexFileBytes;
+  private volatile List<SetAsideBlocks> setAsideStores = List.of();
+
   /** The stubs' flush count that the index has. The store thread owns it. */
   private long durableStubFlushCount;
 
@@ -116,7 +119,9 @@ public final class DiskPlanStore implements PlanStore, Closeable {
     image = new IndexImage(directory);
     this.stubs = stubs;
     durableStubFlushCount = index.readStubFlushCount();
-    reclaimer = new SpaceReclaimer(directory, blocks, index, ids, stubs, this::reportCorruption);
+    reclaimer =
+        new SpaceReclaimer(
+            directory, blocks, index, ids, stubs, this::reportCorruption, failureHandler);
     this.worker = new BackgroundWorker("store", failureHandler);
     orderedPlans = new OrderedPlans(shardMap, partition, checkpoint, blocks, index, ids, markers);
     this.through = checkpoint.through();
@@ -141,6 +146,7 @@ public final class DiskPlanStore implements PlanStore, Closeable {
     if (!index.hasAllTerms()) {
       postingCollector.addMissingTerms(directory, blocks, index);
     }
+    indexFileBytes = index.getTableBytes() + ids.getByteCount();
   }
 
   /**
@@ -461,6 +467,19 @@ public final class DiskPlanStore implements PlanStore, Closeable {
                 - KEPT_PLAN_BYTES * base.range().keptPositions().size());
   }
 
+  /**
+   * Returns the size of the index at the last checkpoint, without the output of running merges. Any
+   * thread may call it.
+   */
+  public long getIndexFileBytes() {
+    return indexFileBytes;
+  }
+
+  /** Sets the corrupt stores of this partition, whose space a checkpoint may take. */
+  void setReplacedStores(List<SetAsideBlocks> stores) {
+    setAsideStores = stores;
+  }
+
   /** Sets where the plans of a damaged block come from. */
   public void setPeers(PeerStores peers) {
     repairer.setPeers(peers);
@@ -582,6 +601,8 @@ public final class DiskPlanStore implements PlanStore, Closeable {
       long batchThrough)
       throws IOException {
     StoreBase newBase = base;
+    long completePosition = DeferredAttemptSet.getCompletePosition(attempts, batchThrough);
+    setAsideStores.forEach(replaced -> replaced.freeCopiedBlocks(this, completePosition));
     Checkpoint checkpoint = blockWriter.writeBatch(batch, batchThrough);
     try {
       if (hasUnflushedStubs.getAndSet(false)) {
@@ -614,11 +635,12 @@ public final class DiskPlanStore implements PlanStore, Closeable {
       if (runCount > 0) {
         ids.commitRun();
       }
+      indexFileBytes = index.getTableBytes() + ids.getByteCount();
     } catch (CorruptDataException exception) {
       throw markers.recordCorruption(exception);
     }
     durableAttempts = attempts;
-    durableThrough = DeferredAttemptSet.getCompletePosition(attempts, batchThrough);
+    durableThrough = completePosition;
     durableAppendPosition = batchThrough;
     reclaimer.requestRange(durableBase.range());
     List<BlockDescriptor> descriptors = blockWriter.getBatchDescriptors();

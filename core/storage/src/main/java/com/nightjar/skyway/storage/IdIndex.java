@@ -127,6 +127,11 @@ final class IdIndex implements AutoCloseable {
     }
   }
 
+  /** Returns the size of the runs, without the output of a running merge. */
+  long getByteCount() {
+    return listRuns().stream().mapToLong(IdRun::getByteCount).sum();
+  }
+
   /** Ends the running merge, and starts no more. */
   void cancelMerges() {
     isMergingCancelled = true;

@@ -153,6 +153,10 @@ final class IdRun implements AutoCloseable {
     }
   }
 
+  long getByteCount() {
+    return content.byteSize();
+  }
+
   long getPlanCount() {
     return entryCount / 2;
   }

@@ -11,6 +11,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -50,6 +52,9 @@ final class IndexDatabase implements AutoCloseable {
 
   /** Each checkpoint appends to the manifest, and each open reads all of it. */
   private static final long MAX_MANIFEST_BYTES = 1 << 20;
+
+  /** Only the message of an I/O error names its file. */
+  private static final Pattern FILE_NAME = Pattern.compile("[0-9]+\\.sst|MANIFEST-[0-9]+");
 
   interface TableWriter {
     void writeKeys(SstFileWriter table) throws RocksDBException;
@@ -133,6 +138,15 @@ final class IndexDatabase implements AutoCloseable {
   void verifyTables() {
     try {
       database.verifyChecksum();
+    } catch (RocksDBException exception) {
+      throw convertException(exception);
+    }
+  }
+
+  /** Returns the size of the tables, without the output of a running compaction. */
+  long getTableBytes() {
+    try {
+      return database.getLongProperty("rocksdb.live-sst-files-size");
     } catch (RocksDBException exception) {
       throw convertException(exception);
     }
@@ -270,14 +284,26 @@ final class IndexDatabase implements AutoCloseable {
         .setKeepLogFileNum(2);
   }
 
-  /** A file that the manifest names but that does not exist counts as corruption too. */
+  /** A file that the manifest names counts as corrupt too if it is missing or unreadable. */
   RuntimeException convertException(RocksDBException exception) {
     String message = String.valueOf(exception.getMessage());
     org.rocksdb.Status status = exception.getStatus();
-    return (status != null && status.getCode() == org.rocksdb.Status.Code.Corruption)
-            || message.contains("No such file or directory")
-        ? new CorruptDataException(directory, message)
-        : new UncheckedIOException(new IOException(directory + ": " + message, exception));
+    if ((status != null && status.getCode() == org.rocksdb.Status.Code.Corruption)
+        || message.contains("No such file or directory")) {
+      return new CorruptDataException(directory, message);
+    }
+    IOException failure = new IOException(directory + ": " + message, exception);
+    Matcher name = FILE_NAME.matcher(message);
+    try {
+      if (name.find()) {
+        ReadCheck.requireReadableFile(directory.resolve(name.group()));
+      }
+    } catch (CorruptDataException corruption) {
+      return corruption;
+    } catch (IOException checkFailure) {
+      failure.addSuppressed(checkFailure);
+    }
+    return new UncheckedIOException(failure);
   }
 
   private void closeOptions() {

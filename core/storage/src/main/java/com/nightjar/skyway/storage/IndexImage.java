@@ -14,10 +14,13 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.agrona.CloseHelper;
+import org.agrona.collections.Long2LongCounterMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -33,20 +36,44 @@ final class IndexImage implements Closeable {
 
   private static final long MAX_FILE_BYTES = 64 << 20;
 
+  /**
+   * A file is deleted once at most one of this many words is live. The next load then computes the
+   * live records from their blocks, and stores them compactly.
+   */
+  private static final int WORDS_PER_LIVE_WORD = 32;
+
+  private static final long END_INTERVAL_SECONDS = 600;
+
   /** The bounds of a file's records. */
   private static final class FileSummary {
     long firstPosition = Long.MAX_VALUE;
-    long latestEndSeconds = Long.MIN_VALUE;
+
+    long wordCount;
+    long endedWordCount;
+
+    /** The other words by their record's end, in units of {@link #END_INTERVAL_SECONDS}. */
+    final NavigableMap<Long, Long> wordCountByEnd = new TreeMap<>();
+
+    boolean hasMostlyEnded(long minEndSeconds) {
+      Map<Long, Long> ended = wordCountByEnd.headMap(minEndSeconds / END_INTERVAL_SECONDS);
+      endedWordCount += ended.values().stream().mapToLong(Long::longValue).sum();
+      ended.clear();
+      return (wordCount - endedWordCount) * WORDS_PER_LIVE_WORD <= wordCount;
+    }
 
     void addChunk(ImageChunk chunk) {
       long[] words = chunk.words();
+      Long2LongCounterMap addedCountByEnd = new Long2LongCounterMap(0);
       for (int offset = chunk.startOffset();
           offset < chunk.endOffset();
           offset = IndexRecords.getEndOffset(words, offset)) {
         firstPosition = Math.min(firstPosition, IndexRecords.getPosition(words, offset));
-        latestEndSeconds =
-            Math.max(latestEndSeconds, IndexRecords.getLatestEndSeconds(words, offset));
+        addedCountByEnd.addAndGet(
+            IndexRecords.getLatestEndSeconds(words, offset) / END_INTERVAL_SECONDS,
+            IndexRecords.getEndOffset(words, offset) - offset);
       }
+      addedCountByEnd.forEach((end, count) -> wordCountByEnd.merge(end, count, Long::sum));
+      wordCount += chunk.endOffset() - chunk.startOffset();
     }
   }
 
@@ -150,11 +177,14 @@ final class IndexImage implements Closeable {
     }
   }
 
-  /** Deletes the files whose plans all end before {@code minEndSeconds}, or are partly archived. */
+  /**
+   * Deletes the files whose plans nearly all end before {@code minEndSeconds}, or are partly
+   * archived.
+   */
   void deleteOldFiles(long minEndSeconds, ArchivedRange removedRange) {
     summaryByFile.entrySet().stream()
         .filter(entry ->
-            entry.getValue().latestEndSeconds < minEndSeconds
+            entry.getValue().hasMostlyEnded(minEndSeconds)
                 || entry.getValue().firstPosition <= removedRange.through())
         .map(Map.Entry::getKey)
         .toList()

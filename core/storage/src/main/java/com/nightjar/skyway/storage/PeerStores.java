@@ -17,7 +17,8 @@ public interface PeerStores {
 
   /**
    * Passes one peer's {@link DiskPlanStore#listPlansForPeer} after another to {@code accept}.
-   * Returns true as soon as that does, and false after a timeout.
+   * Returns true as soon as that does, and false if the peers lack the plans. It waits for silent
+   * peers.
    */
   boolean fetchPlans(PlanRange range, Predicate<List<DecidedPlan>> accept);
 }

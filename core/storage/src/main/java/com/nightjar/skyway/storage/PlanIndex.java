@@ -210,6 +210,11 @@ final class PlanIndex implements AutoCloseable {
     return plans;
   }
 
+  /** See {@link IndexDatabase#getTableBytes}. */
+  long getTableBytes() {
+    return database.getTableBytes();
+  }
+
   long readRunCount() {
     byte[] value = database.findValue(RUN_COUNT_KEY);
     return value == null ? 0 : ByteBuffer.wrap(value).getLong();

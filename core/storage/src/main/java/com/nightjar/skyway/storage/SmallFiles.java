@@ -1,7 +1,6 @@
 package com.nightjar.skyway.storage;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -19,7 +18,7 @@ public final class SmallFiles {
   /** Returns no bytes if the file is missing, or if its reads keep failing. */
   public static byte[] readContent(Path file) throws IOException {
     try {
-      return ReadCheck.readWithRetries(file, InputStream::readAllBytes);
+      return ReadCheck.readRange(file, 0, Integer.MAX_VALUE);
     } catch (NoSuchFileException | CorruptDataException _) {
       return new byte[0];
     }

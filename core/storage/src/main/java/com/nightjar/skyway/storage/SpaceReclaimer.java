@@ -17,12 +17,6 @@ import org.slf4j.LoggerFactory;
  * repeated.
  */
 final class SpaceReclaimer implements AutoCloseable {
-  /** The file system locks a file while it punches a hole, so that is done in small steps. */
-  private static final long MAX_HOLE_BYTES = 4 << 20;
-
-  /** A hole that continues another overlaps it by this much, since only whole pages are freed. */
-  private static final long OVERLAP_BYTES = 64 << 10;
-
   private static final long RETRY_DELAY_SECONDS = 5;
 
   private final Path dataFile;
@@ -45,7 +39,8 @@ final class SpaceReclaimer implements AutoCloseable {
       PlanIndex index,
       IdIndex ids,
       StubTable stubs,
-      Consumer<CorruptDataException> corruptionHandler) {
+      Consumer<CorruptDataException> corruptionHandler,
+      Consumer<IOException> failureHandler) {
     this.corruptionHandler = corruptionHandler;
     dataFile = directory.resolve(BlockWriter.DATA_FILE_NAME);
     this.blocks = blocks;
@@ -56,7 +51,12 @@ final class SpaceReclaimer implements AutoCloseable {
     requestedThrough = freedThrough;
     worker =
         new BackgroundWorker(
-            "store-reclaim", failure -> logFailure(failure, "a restart tries again"));
+            "store-reclaim",
+            failure -> {
+              if (!isClosed()) {
+                failureHandler.accept(failure);
+              }
+            });
   }
 
   /**
@@ -139,17 +139,10 @@ final class SpaceReclaimer implements AutoCloseable {
       for (long blockIndex = 0; blockIndex <= endIndex; blockIndex++) {
         if (blockIndex == endIndex || !blocks.isBlockRemoved(blockIndex, range)) {
           BlockDescriptor kept = blocks.readDescriptor(blockIndex);
-          punchRun(file, runOffset, kept.offset());
+          file.punchRange(runOffset, kept.offset(), this::requireOpen);
           runOffset = kept.offset() + kept.byteCount();
         }
       }
-    }
-  }
-
-  private void punchRun(SparseFile file, long startOffset, long endOffset) throws IOException {
-    for (long offset = startOffset; offset < endOffset; offset += MAX_HOLE_BYTES) {
-      requireOpen();
-      file.punchHole(offset, Math.min(MAX_HOLE_BYTES + OVERLAP_BYTES, endOffset - offset));
     }
   }
 
@@ -171,7 +164,7 @@ final class SpaceReclaimer implements AutoCloseable {
     } catch (CorruptDataException corruption) {
       corruptionHandler.accept(corruption);
     } catch (IOException | UncheckedIOException failure) {
-      logFailure(failure, "the node tries again");
+      logFailure(failure);
       return false;
     }
     return true;
@@ -181,10 +174,10 @@ final class SpaceReclaimer implements AutoCloseable {
     return closeSignal.getCount() == 0;
   }
 
-  private void logFailure(Exception failure, String consequence) {
+  private void logFailure(Exception failure) {
     if (!isClosed()) {
       LoggerFactory.getLogger(SpaceReclaimer.class)
-          .error("Cannot free the archived plans in {}; {}", dataFile, consequence, failure);
+          .error("Cannot free the archived plans in {}; the node tries again", dataFile, failure);
     }
   }
 }

@@ -29,6 +29,16 @@ final class SparseFile implements Closeable {
   private static final MethodHandle FSYNC = linkFunction("fsync", JAVA_INT);
   private static final MethodHandle CLOSE = linkFunction("close", JAVA_INT);
 
+  /** The file system locks a file while it punches a hole, so that is done in small steps. */
+  private static final long MAX_HOLE_BYTES = 4 << 20;
+
+  /** A hole that continues another overlaps it by this much, since only whole pages are freed. */
+  private static final long OVERLAP_BYTES = 64 << 10;
+
+  interface CancellationCheck {
+    void requireUncancelled() throws IOException;
+  }
+
   private final Path file;
   private final int descriptor;
 
@@ -39,8 +49,16 @@ final class SparseFile implements Closeable {
     }
   }
 
-  /** Durably frees a range, which then reads as zeros. */
-  void punchHole(long offset, long byteCount) throws IOException {
+  /** Durably frees [startOffset, endOffset), which then reads as zeros. */
+  void punchRange(long startOffset, long endOffset, CancellationCheck beforeStep)
+      throws IOException {
+    for (long offset = startOffset; offset < endOffset; offset += MAX_HOLE_BYTES) {
+      beforeStep.requireUncancelled();
+      punchHole(offset, Math.min(MAX_HOLE_BYTES + OVERLAP_BYTES, endOffset - offset));
+    }
+  }
+
+  private void punchHole(long offset, long byteCount) throws IOException {
     callFunction(
         FALLOCATE, descriptor, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, byteCount);
     callFunction(FSYNC, descriptor);

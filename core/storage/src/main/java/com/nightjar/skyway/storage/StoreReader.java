@@ -245,7 +245,7 @@ public final class StoreReader implements Closeable {
   }
 
   private @Nullable PlanBlock findBlock(BlockDescriptor descriptor) {
-    return readIntact(() -> blocks.readBlock(descriptor));
+    return readIntact(() -> blocks.findIntactBlock(descriptor));
   }
 
   private static <T> @Nullable T readIntact(Supplier<@Nullable T> read) {

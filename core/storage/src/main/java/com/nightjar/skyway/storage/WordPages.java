@@ -1,6 +1,7 @@
 package com.nightjar.skyway.storage;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
@@ -96,16 +97,39 @@ final class WordPages {
     return page.getLong((int) (index % PAGE_WORD_COUNT) * Long.BYTES);
   }
 
+  @SuppressWarnings("ThreadPriorityCheck") // It only needs a native call.
   private void readPage(long index) {
     if ((index + 1) * PAGE_BYTES > content.byteSize()) {
       throw new CorruptDataException(file, "it ends before page " + index);
     }
-    MemorySegment.copy(
-        content, ValueLayout.JAVA_BYTE, index * PAGE_BYTES, pageBytes, 0, PAGE_BYTES);
-    if (page.getInt(INDEX_OFFSET) != (int) index
-        || page.getInt(CHECKSUM_OFFSET) != DurableFiles.computeChecksum(page, 0, CHECKSUM_OFFSET)) {
-      throw new CorruptDataException(file, "checksum mismatch in page " + index);
+    try {
+      MemorySegment.copy(
+          content, ValueLayout.JAVA_BYTE, index * PAGE_BYTES, pageBytes, 0, PAGE_BYTES);
+      if (isIntact(page, index)) {
+        pageIndex = index;
+        return;
+      }
+      // The JVM reports a failed read of a mapping late, at the latest after a native call.
+      Thread.yield();
+    } catch (InternalError fault) {
+      raiseIfTransient(index, fault);
     }
-    pageIndex = index;
+    throw new CorruptDataException(file, "checksum mismatch in page " + index);
+  }
+
+  private void raiseIfTransient(long index, InternalError fault) {
+    try {
+      byte[] bytes = ReadCheck.readRange(file, index * PAGE_BYTES, PAGE_BYTES);
+      if (bytes.length == PAGE_BYTES && isIntact(ByteBuffer.wrap(bytes), index)) {
+        throw new IOException("the read of page " + index + " has failed once", fault);
+      }
+    } catch (IOException error) {
+      throw new UncheckedIOException("cannot read " + file, error);
+    }
+  }
+
+  private static boolean isIntact(ByteBuffer bytes, long index) {
+    return bytes.getInt(INDEX_OFFSET) == (int) index
+        && bytes.getInt(CHECKSUM_OFFSET) == DurableFiles.computeChecksum(bytes, 0, CHECKSUM_OFFSET);
   }
 }

@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nightjar.skyway.model.ArchivedRange;
 import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.EncodedPlan;
+import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.StateSummary;
+import com.nightjar.skyway.model.Verdict;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
@@ -72,6 +76,22 @@ class BlockRepairTest {
         scrubbed.setPeers(PeerStores.NONE);
         assertThat(listPlans(scrubbed)).isEqualTo(plans);
       }
+    }
+  }
+
+  @Test
+  void scrubReportsRunAboveRepairLimitAsCorruption() throws IOException {
+    byte[] content = Arrays.copyOf(plans.getFirst().plan().content(), 1 << 20);
+    try (DiskPlanStore store = openStore("large")) {
+      for (int position = 1; position <= 18; position++) {
+        EncodedPlan plan = new EncodedPlan(new PlanId(0, 0, position), content);
+        TestPlans.appendPlans(
+            store, List.of(TestPlans.decidePlan(plan, position, Verdict.ADMITTED)));
+      }
+    }
+    damageBlocks("large", 0, Integer.MAX_VALUE);
+    try (DiskPlanStore store = openStore("large")) {
+      assertThatThrownBy(() -> scrubStore(store)).isInstanceOf(CorruptDataException.class);
     }
   }
 

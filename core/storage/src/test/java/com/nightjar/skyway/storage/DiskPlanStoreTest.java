@@ -124,7 +124,7 @@ class DiskPlanStoreTest extends PlanStoreContract {
     assertThat(store.findPlanById(new PlanId(0, 0, 2)).plan().content()).isEqualTo(content);
   }
 
-  /** Spans several descriptor mappings and scan tasks, with ids that share their leading bits. */
+  /** Spans several descriptor pages and scan tasks, with ids that share their leading bits. */
   @Test
   void findsEveryPlanOfLongHistory() throws Exception {
     byte[] content =
@@ -165,6 +165,39 @@ class DiskPlanStoreTest extends PlanStoreContract {
       Files.delete(files.filter(file -> file.toString().endsWith(suffix)).findAny().orElseThrow());
     }
     assertThatThrownBy(this::openStore).isInstanceOf(CorruptDataException.class);
+  }
+
+  /** A read beyond the end of a mapped file gets the same signal as that of a bad sector. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 200_000})
+  void failedReadOfMappedRunIsCorruption(int warmUpCount) throws IOException {
+    writePlans(plans);
+    store = openStore();
+    for (int count = 0; count < warmUpCount; count++) {
+      assertThat(store.findPlanById(new PlanId(0, count, 0))).isNull();
+    }
+    for (Path run : TestFiles.listFiles(directory.resolve("index"), ".run")) {
+      Files.write(run, new byte[0]);
+    }
+    for (DecidedPlan plan : plans.subList(0, 20)) {
+      assertThatThrownBy(() -> store.findPlanById(plan.getId()))
+          .isInstanceOf(CorruptDataException.class);
+    }
+    assertThat(directory.resolve("corruption.txt")).exists();
+  }
+
+  @Test
+  void checkpointsAccumulateNoMappingsOfDescriptors() throws Exception {
+    for (DecidedPlan plan : plans.subList(0, 5)) {
+      TestPlans.appendPlans(store, List.of(plan));
+      store.requestCheckpoint();
+      completeCheckpoint(plan.position());
+      assertThat(store.findPlanAtPosition(plan.position())).isEqualTo(plan);
+    }
+    String file = directory.resolve(BlockWriter.DESCRIPTOR_FILE_NAME).toString();
+    assertThat(Files.readAllLines(Path.of("/proc/self/maps")))
+        .filteredOn(line -> line.endsWith(file))
+        .hasSizeLessThan(2);
   }
 
   @Test

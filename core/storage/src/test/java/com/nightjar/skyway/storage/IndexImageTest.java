@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.Verdict;
+import com.nightjar.skyway.model.Window;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -110,6 +112,26 @@ class IndexImageTest {
       store.advanceThrough(Positions.createPosition(TimeUnit.DAYS.toMicros(1), 0));
     }
     assertThat(listImageFiles("store")).isEmpty();
+  }
+
+  @Test
+  void deletesFileOfEndedPlansBesideLastingOne() throws IOException {
+    List<DecidedPlan> history = new ArrayList<>(plans.subList(0, BATCH_SIZE - 1));
+    Reservation first = plans.getFirst().plan().decodePlan().reservations().getFirst();
+    Reservation lasting = new Reservation(first.cells(), 1, Window.ofSeconds(200_000, 200_060));
+    history.add(
+        TestPlans.decidePlan(
+            TestPlans.encodePlan("lasting", 1, List.of(lasting), List.of()),
+            history.getLast().position() + 1,
+            Verdict.ADMITTED));
+    writeStore("store", history);
+    try (DiskPlanStore store = openStore("store")) {
+      var _ = RecordingLoader.loadStore(store, 0);
+      store.advanceThrough(Positions.createPosition(TimeUnit.DAYS.toMicros(1), 0));
+    }
+    assertThat(listImageFiles("store")).isEmpty();
+    assertThat(loadStore(history, 80_000)).isOne();
+    assertThat(loadStore(history, 80_000)).isZero();
   }
 
   private static void appendWithRecords(DiskPlanStore store, List<DecidedPlan> batch) {

@@ -96,6 +96,6 @@ final class CoreThread {
   }
 
   private void reportFailure(Throwable error) {
-    failure.reportFailure("the " + thread.getName() + " thread failed", error);
+    failure.uncaughtException(thread, error);
   }
 }

@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.stream.Stream;
 
 /**
@@ -18,14 +17,17 @@ import java.util.stream.Stream;
 record DiskSpace(long freeBytes, long totalBytes, long reserveBytes) {
   private static final long MAX_WRITE_RESERVE_BYTES = 1L << 30;
 
-  static DiskSpace measureSpace(Path dataDirectory, List<Path> storeDirectories)
-      throws IOException {
+  static DiskSpace measureSpace(Path dataDirectory, long mergeBytes) throws IOException {
     FileStore fileSystem = Files.getFileStore(dataDirectory);
-    long indexBytes =
-        storeDirectories.stream()
-            .mapToLong(store -> sumFileSizes(store.resolve("index").toFile()))
-            .sum();
-    return create(fileSystem.getUsableSpace(), fileSystem.getTotalSpace(), indexBytes);
+    return create(fileSystem.getUsableSpace(), fileSystem.getTotalSpace(), mergeBytes);
+  }
+
+  /**
+   * Returns what a merge of an index's {@code liveBytes} may still write. The rest of its {@code
+   * directoryBytes} is the output of a running merge, which the free space already lacks.
+   */
+  static long computeMergeBytes(long liveBytes, long directoryBytes) {
+    return Math.clamp(2 * liveBytes - directoryBytes, 0, directoryBytes);
   }
 
   /**

@@ -45,6 +45,8 @@ final class GenerationRuntime {
   /** The report at the start of a handover, and the next one, can precede its processing. */
   private static final int MAX_STALE_REPORT_COUNT = 2;
 
+  private static final Duration LOAD_STALL_TIMEOUT = Duration.ofSeconds(120);
+
   private final Set<Long> handoverReportTimes = ConcurrentHashMap.newKeySet();
 
   private final ReplicaConfig config;
@@ -81,13 +83,13 @@ final class GenerationRuntime {
     storeRepair =
         new StoreRepair(layout, config, listener, configs.getListenHost(configs.getNode(layout)));
     try {
+      RestartRecordFile restartFile = configs.openRestartFile(layout);
       replica =
-          LoadedReplica.load(
-              config,
-              dataDirectory,
-              configs.openRestartFile(layout),
-              transport,
-              storeRepair,
+          LoadWatchdog.runLoad(
+              () ->
+                  LoadedReplica.load(
+                      config, dataDirectory, restartFile, transport, storeRepair, failure),
+              LOAD_STALL_TIMEOUT,
               failure);
     } finally {
       storeRepair.finishLoad();
@@ -185,11 +187,22 @@ final class GenerationRuntime {
             .sum();
   }
 
+  /** See {@link DiskSpace#computeMergeBytes}. */
+  long measureMergeBytes() {
+    return replica.storesByPartition().entrySet().stream()
+        .mapToLong(entry ->
+            DiskSpace.computeMergeBytes(
+                entry.getValue().getIndexFileBytes(),
+                DiskSpace.sumFileSizes(
+                    dataDirectory.getStoreDirectory(entry.getKey()).resolve("index").toFile())))
+        .sum();
+  }
+
   long getIndexBytes() {
     return getRegistry().getEngineStatistics().indexBytes();
   }
 
-  List<Path> listStoreDirectories() {
+  private List<Path> listStoreDirectories() {
     return replica.storesByPartition().keySet().stream()
         .map(dataDirectory::getStoreDirectory)
         .toList();
@@ -261,7 +274,7 @@ final class GenerationRuntime {
     transport.startAccepting();
     replica.sequencer().startRecovery();
     workers.startThreads();
-    storeRepair.startScrubbing();
+    storeRepair.startScrubbing(failure);
     protocolLoop.getThread().startThread();
   }
 

@@ -108,7 +108,7 @@ final class Generations {
   DiskSpace measureDiskSpace() throws IOException {
     return DiskSpace.measureSpace(
         settings.dataDirectory(),
-        replicas.stream().flatMap(replica -> replica.listStoreDirectories().stream()).toList());
+        replicas.stream().mapToLong(GenerationRuntime::measureMergeBytes).sum());
   }
 
   void startReplicas(boolean hasFirstGroupRun) {

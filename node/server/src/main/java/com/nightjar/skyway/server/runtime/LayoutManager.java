@@ -267,7 +267,7 @@ final class LayoutManager {
         .join();
     var _ =
         thread.scheduleWithFixedDelay(
-            () -> runGuarded(this::checkLayouts),
+            this::runPeriodicCheck,
             0,
             LayoutStateMachine.TICK_INTERVAL.toMillis(),
             TimeUnit.MILLISECONDS);
@@ -431,6 +431,15 @@ final class LayoutManager {
         .forEach(replica -> replica.applyMoves(layouts.current().topology(), moves.getMoves()));
   }
 
+  /** No caller receives a refusal here, and an exception would silently end the repetition. */
+  private void runPeriodicCheck() {
+    try {
+      runGuarded(this::checkLayouts);
+    } catch (RequestException error) {
+      failure.uncaughtException(Thread.currentThread(), error);
+    }
+  }
+
   private void checkLayouts() throws IOException, InterruptedException {
     if (!moves.getMoves().equals(NodeMoves.NONE)) {
       applyMoves();
@@ -459,7 +468,7 @@ final class LayoutManager {
       }
     } catch (RequestException refusal) {
       throw refusal;
-    } catch (IOException | InterruptedException | RuntimeException error) {
+    } catch (Throwable error) {
       failure.reportFailure("cannot change the layout", error);
     }
   }

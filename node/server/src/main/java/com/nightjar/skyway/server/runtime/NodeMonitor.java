@@ -36,12 +36,15 @@ final class NodeMonitor implements AutoCloseable {
   private final ScheduledExecutorService statusThread = createThread("monitor");
   private final ScheduledExecutorService fileThread = createThread("file-monitor");
   private final NodeSettings settings;
+  private final FailureLatch failure;
 
   private final NodeMetrics metrics;
 
   private final Generations generations;
 
-  NodeMonitor(NodeSettings settings, Generations generations, PeerListener listener) {
+  NodeMonitor(
+      NodeSettings settings, Generations generations, PeerListener listener, FailureLatch failure) {
+    this.failure = failure;
     this.settings = settings;
     this.generations = generations;
     metrics = new NodeMetrics(registry, generations::getCurrent);
@@ -190,7 +193,9 @@ final class NodeMonitor implements AutoCloseable {
         });
   }
 
-  /** A failure is logged when it first occurs, and does not end the repetition. */
+  /**
+   * An exception is logged when it first occurs. An error would end the repetition, so it is fatal.
+   */
   private void repeatCheck(ScheduledExecutorService thread, Duration interval, Check check) {
     AtomicBoolean hasFailed = new AtomicBoolean();
     Runnable task =
@@ -202,6 +207,8 @@ final class NodeMonitor implements AutoCloseable {
             if (!hasFailed.getAndSet(true)) {
               settings.logger().warn("a periodic check failed", exception);
             }
+          } catch (Error error) {
+            failure.uncaughtException(Thread.currentThread(), error);
           }
         };
     var _ = thread.scheduleWithFixedDelay(task, 0, interval.toMillis(), TimeUnit.MILLISECONDS);

@@ -57,7 +57,7 @@ public final class NodeRuntime {
     layoutManager =
         new LayoutManager(settings, configs, listener, failure, api, () -> locked.complete(true));
     generations = layoutManager.getGenerations();
-    monitor = new NodeMonitor(settings, generations, listener);
+    monitor = new NodeMonitor(settings, generations, listener, failure);
     monitor.watchDisk();
     monitor.watchSuspensions(layoutManager.getSuspensions());
     monitor.watchVersions(layoutManager.getVersions());

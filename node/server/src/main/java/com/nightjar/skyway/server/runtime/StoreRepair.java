@@ -2,7 +2,6 @@ package com.nightjar.skyway.server.runtime;
 
 import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.membership.Layout;
-import com.nightjar.skyway.model.BinaryReader;
 import com.nightjar.skyway.model.BinaryWriter;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.Topology;
@@ -23,7 +22,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -34,9 +32,8 @@ import org.slf4j.LoggerFactory;
  */
 final class StoreRepair {
   /** Covers a checkpoint of the peers, which serve only durable plans. */
-  private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration REFUSAL_TIMEOUT = Duration.ofSeconds(15);
 
-  private static final Duration PEER_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
 
   /** With one step a second, a pass over a year of plans takes two days. */
@@ -112,8 +109,13 @@ final class StoreRepair {
     storesByPartition = stores;
     if (!peers.isEmpty()) {
       stores.forEach((partition, store) ->
-          store.setPeers((range, accept) ->
-              fetchPlans(new Request(layout.id(), nodeName, partition, range), accept)));
+          store.setPeers(
+              new PeerPlanFetcher(
+                  peers,
+                  REFUSAL_TIMEOUT,
+                  (peer, range) ->
+                      sendRequest(peer, new Request(layout.id(), nodeName, partition, range)),
+                  this::waitForRetry)));
     }
   }
 
@@ -125,7 +127,8 @@ final class StoreRepair {
     }
   }
 
-  void startScrubbing() {
+  void startScrubbing(FailureLatch failure) {
+    scrubThread.setUncaughtExceptionHandler(failure);
     scrubThread.start();
   }
 
@@ -146,10 +149,12 @@ final class StoreRepair {
 
   private synchronized byte[] encodePlans(Request request) {
     DiskPlanStore store = isStopped() ? null : storesByPartition.get(request.partition());
-    List<DecidedPlan> plans =
-        store == null || !store.getDivergence().isEmpty()
-            ? null
-            : store.listPlansForPeer(request.range());
+    List<DecidedPlan> plans = null;
+    if (request.range().equals(PeerPlanFetcher.PROBE)) {
+      plans = List.of();
+    } else if (store != null && store.getDivergence().isEmpty()) {
+      plans = store.listPlansForPeer(request.range());
+    }
     if (plans == null) {
       throw new IllegalStateException("this node cannot supply " + request.range());
     }
@@ -158,18 +163,9 @@ final class StoreRepair {
     return writer.toByteArray();
   }
 
-  private boolean fetchPlans(Request request, Predicate<List<DecidedPlan>> accept) {
-    long startNanos = System.nanoTime();
-    do {
-      for (String peer : peers) {
-        if (queryPeer(peer, request) instanceof byte[] answer
-            && accept.test(new BinaryReader(answer).readList(DecidedPlan::readFrom))) {
-          return true;
-        }
-      }
-      serveDuringLoad();
-    } while (System.nanoTime() - startNanos < FETCH_TIMEOUT.toNanos() && !waitForStop(RETRY_DELAY));
-    return false;
+  private boolean waitForRetry() {
+    serveDuringLoad();
+    return !waitForStop(RETRY_DELAY);
   }
 
   /**
@@ -189,17 +185,11 @@ final class StoreRepair {
     }
   }
 
-  private byte @Nullable [] queryPeer(String peer, Request request) {
-    return isStopped()
-        ? null
-        : listener
-            .sendRequest(
-                LayoutGossip.createAddress(layout.findNode(peer).orElseThrow()),
-                LayoutDocument.PLANS,
-                ResponseJson.formatResponse(request))
-            .orTimeout(PEER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-            .exceptionally(_ -> null)
-            .join();
+  private CompletableFuture<byte[]> sendRequest(String peer, Request request) {
+    return listener.sendRequest(
+        LayoutGossip.createAddress(layout.findNode(peer).orElseThrow()),
+        LayoutDocument.PLANS,
+        ResponseJson.formatResponse(request));
   }
 
   private void scrubStores() {
@@ -216,6 +206,9 @@ final class StoreRepair {
         continues = store.getScrubber().scrubNextBlocks() && !waitForStop(STEP_INTERVAL);
       }
     } catch (CorruptDataException | IOException | UncheckedIOException error) {
+      if (isStopped()) {
+        return;
+      }
       LoggerFactory.getLogger(StoreRepair.class).error("a scrub has failed", error);
       // Without a peer, an exit would repair nothing.
       if (error instanceof CorruptDataException corruption && !peers.isEmpty()) {

@@ -21,4 +21,10 @@ class DiskSpaceTest {
     assertThat(DiskSpace.create(freeMib << 20, totalMib << 20, indexMib << 20).getLevel())
         .isEqualTo(expected);
   }
+
+  @ParameterizedTest
+  @CsvSource({"100, 100, 100", "100, 160, 40", "100, 210, 0", "100, 70, 70"})
+  void outputOfRunningMergeCountsOnce(long liveBytes, long directoryBytes, long expected) {
+    assertThat(DiskSpace.computeMergeBytes(liveBytes, directoryBytes)).isEqualTo(expected);
+  }
 }

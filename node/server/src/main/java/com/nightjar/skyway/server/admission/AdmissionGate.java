@@ -78,6 +78,11 @@ public final class AdmissionGate implements AutoCloseable {
         Thread.ofPlatform().name("admission").daemon().start(() -> runControl(loadSource));
   }
 
+  /** Sets what learns of a failure of the thread that {@link #startControl} has started. */
+  public synchronized void setFailureHandler(Thread.UncaughtExceptionHandler handler) {
+    Objects.requireNonNull(controlThread).setUncaughtExceptionHandler(handler);
+  }
+
   /** Adopts the operators' request rates, if {@code configuration} is new. */
   public synchronized void applyConfiguration(Configuration configuration) {
     if (configuration.getVersion() > configurationVersion) {

@@ -82,6 +82,11 @@ public final class ApiServer implements AutoCloseable {
     }
   }
 
+  /** Sets what learns that the admission control, which starts queued requests, has failed. */
+  public void setFailureHandler(Thread.UncaughtExceptionHandler handler) {
+    services.admission().setFailureHandler(handler);
+  }
+
   /** Writes the answers that the replica has given, ahead of the next poll. */
   public void flushResponses() {
     eventLoops.endPollIntervals();

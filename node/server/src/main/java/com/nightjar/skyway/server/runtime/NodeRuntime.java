@@ -84,8 +84,12 @@ public final class NodeRuntime {
       }
     }
     ApiConfig apiConfig = configs.createApiConfig(new LayoutSteps(layoutManager), listener);
-    api.startServer(
-        () -> ApiServer.start(apiConfig, generations.getService(), monitor.getRegistry(), logger));
+    api.startServer(() -> {
+      ApiServer server =
+          ApiServer.start(apiConfig, generations.getService(), monitor.getRegistry(), logger);
+      server.setFailureHandler(failure);
+      return server;
+    });
     if (!joinsRunningGroup) {
       layoutManager.startReplicas();
       startListener.accept(this);

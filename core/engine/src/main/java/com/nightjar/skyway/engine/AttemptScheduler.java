@@ -56,8 +56,7 @@ final class AttemptScheduler {
 
   private final ArrayDeque<TrackedAttempt> duplicateAttempts = new ArrayDeque<>();
 
-  /** Attempts whose evaluation goes on in a later call, so that it delays no other plan. */
-  private final ArrayDeque<TrackedAttempt> suspendedAttempts = new ArrayDeque<>();
+  private final SuspendedAttempts suspendedAttempts = new SuspendedAttempts();
 
   AttemptScheduler(
       Airspace airspace,
@@ -148,11 +147,10 @@ final class AttemptScheduler {
     return !suspendedAttempts.isEmpty();
   }
 
-  /** Runs one slice of a suspended evaluation, if there is one. */
+  /** Runs the next slices of the suspended evaluations, if there are any. */
   void resumeEvaluation() {
-    TrackedAttempt attempt = suspendedAttempts.pollFirst();
-    if (attempt != null && attempt.getPhase() == Phase.EVALUATING) {
-      evaluateAttempt(attempt);
+    if (!suspendedAttempts.isEmpty()) {
+      suspendedAttempts.resumeAttempts(this::evaluateAttempt);
     }
   }
 
@@ -345,8 +343,7 @@ final class AttemptScheduler {
     attempt.provisionalFailure = evaluation.provisionalFailure;
     Evaluation.Progress suspension = evaluation.getSuspension();
     if (suspension != null) {
-      attempt.progress = suspension;
-      suspendedAttempts.add(attempt);
+      suspendedAttempts.addAttempt(attempt, suspension);
     }
     for (int index = 0; index < evaluation.blockers.size(); index++) {
       new WaitGroup(attempt, evaluation.getWaitReason()).waitFor(evaluation.blockers.get(index));

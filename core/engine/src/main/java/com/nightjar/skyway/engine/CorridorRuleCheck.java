@@ -137,11 +137,19 @@ final class CorridorRuleCheck {
     return slot;
   }
 
-  /** Reports the result of {@code search}, or suspends the evaluation in it. */
-  private static void runSearch(Evaluation evaluation, long slot, CoreSearch search) {
+  /**
+   * Reports the result of {@code ownSearch}, or suspends the evaluation in it. It pauses after one
+   * slice, also in an evaluation that has more work left.
+   */
+  private static void runSearch(Evaluation evaluation, long slot, CoreSearch ownSearch) {
     WorkBudget budget =
-        new WorkBudget(Math.max(evaluation.getRemainingCost(), CorridorGuard.MAX_SEARCH_COST));
-    boolean isFinished = search.continueSearch(budget);
+        new WorkBudget(
+            Math.clamp(
+                evaluation.getRemainingCost(),
+                CorridorGuard.MAX_SEARCH_COST,
+                Evaluation.SLICE_COST));
+    CoreSearch search = ownSearch.continueSearch(budget) ? ownSearch : ownSearch.shareSearch();
+    boolean isFinished = search.isFinished();
     evaluation.addCost(budget.getUsedCost());
     if (search.getResult() == Result.OVER_LIMIT) {
       evaluation.reportOverLimit();

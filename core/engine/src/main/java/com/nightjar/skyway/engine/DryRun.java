@@ -16,6 +16,7 @@ public final class DryRun {
   private final TileFootprint footprint;
   private final Supplier<PlanView> createView;
   private Evaluation.Progress progress = Evaluation.Progress.START;
+  private boolean isSearching;
 
   DryRun(Evaluator evaluator, TileFootprint footprint, Supplier<PlanView> createView) {
     this.evaluator = evaluator;
@@ -25,7 +26,21 @@ public final class DryRun {
 
   /** Returns the vote at once, or null if it depends on an undecided attempt. */
   @Nullable Verdict checkAllRules() {
+    Verdict vote;
+    do {
+      vote = checkUntilLongSearch();
+    } while (isSearching);
+    return vote;
+  }
+
+  /** The same, but it also returns null in a corridor search that exceeds one slice. */
+  public @Nullable Verdict checkUntilLongSearch() {
     return checkRules(Evaluator.ALL_RULES);
+  }
+
+  /** Returns whether the last check has paused in a corridor search. */
+  public boolean isSearching() {
+    return isSearching;
   }
 
   /** The same as {@link #checkAllRules}, without the corridor rule. */
@@ -48,9 +63,12 @@ public final class DryRun {
   }
 
   private @Nullable Verdict checkRules(int ruleMask) {
-    Evaluation evaluation = new Evaluation(createView.get(), footprint);
+    Evaluation evaluation = new Evaluation(createView.get(), footprint, progress);
     evaluator.evaluateRules(evaluation, ruleMask);
-    if (evaluation.getSuspension() != null) {
+    Evaluation.Progress suspension = evaluation.getSuspension();
+    isSearching = suspension != null && suspension.search() != null;
+    progress = Objects.requireNonNullElse(suspension, progress);
+    if (suspension != null && !isSearching) {
       throw new RequestException(
           ErrorCode.UNAVAILABLE,
           "the dry run timed out, because very many constraints or plans overlap its plan");

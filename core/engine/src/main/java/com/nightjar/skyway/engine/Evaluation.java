@@ -32,6 +32,11 @@ final class Evaluation {
     static final Progress START =
         new Progress(Rule.TARGET_INACTIVE, Long.MIN_VALUE, 0, null, false);
 
+    /** Returns the progress that checks {@link #slot} again from its start. */
+    Progress withoutSearch() {
+      return new Progress(rule, slot, cell, null, isOverLimit);
+    }
+
     /** Returns whether an earlier slice has checked {@link #rule} at this location. */
     boolean hasChecked(long otherSlot, long otherCell) {
       return otherSlot < slot || (otherSlot == slot && otherCell < cell);
@@ -94,8 +99,8 @@ final class Evaluation {
   private @Nullable Progress suspension;
 
   /** Creates the evaluation of a plan that is not in the index. */
-  Evaluation(PlanView view, TileFootprint footprint) {
-    this(view, footprint, null, Progress.START, MAX_UNSLICED_COST);
+  Evaluation(PlanView view, TileFootprint footprint, Progress progress) {
+    this(view, footprint, null, progress, MAX_UNSLICED_COST);
   }
 
   /** Creates one slice of such an evaluation. */

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks, plan by plan, the slots of one block and network that the guard does not pass. */
 final class NetworkCheck {
+  /** Any number of plans can wait, so none keeps a copy of a larger formula meanwhile. */
+  private static final int MAX_PROVISIONAL_TERM_COUNT = 32;
+
   private final FormulaBuilder builder;
   private final RuleCertificates certificates;
   private final Evaluation evaluation;
@@ -85,7 +88,9 @@ final class NetworkCheck {
     if (blocker == null && evaluation.blockers.isEmpty()) {
       return createSearch(terms, reservers);
     }
-    if (worstResult == Result.UNSATISFIABLE && evaluation.blockers.isEmpty()) {
+    if (worstResult == Result.UNSATISFIABLE
+        && evaluation.blockers.isEmpty()
+        && terms.size() <= MAX_PROVISIONAL_TERM_COUNT) {
       evaluation.provisionalFailure =
           new ProvisionalFailure(
               block.getFirstSlot(range.slotMask()),

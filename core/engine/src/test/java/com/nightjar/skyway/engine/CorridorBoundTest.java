@@ -21,7 +21,9 @@ import com.nightjar.skyway.model.Verdict;
 import com.nightjar.skyway.model.Window;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -88,6 +90,73 @@ class CorridorBoundTest {
   }
 
   @Test
+  void pausesSmallDryRunInLongSearch() {
+    Plan plan = createConstraints("hard", createHalvedSets(24, 24));
+    shard.closeThrough(1);
+    DryRun dryRun =
+        shard.engine.startDryRun(
+            PlanCodec.encodePlan(plan, shard.config.airspace()), getPosition(1));
+
+    assertThat(dryRun.checkUntilLongSearch()).isNull();
+    assertThat(dryRun.isSearching()).isTrue();
+    assertThat(dryRun.checkAllRules().status()).isEqualTo(Status.EXCLUDED);
+  }
+
+  @Test
+  void keepsBoundedNumberOfPausedSearches() {
+    List<Attempt> attempts = addHardPlans(3 * SuspendedAttempts.MAX_SEARCH_COUNT, index -> index);
+    long maxSearchCount = 0;
+    while (shard.engine.evaluateNextAttempts()) {
+      maxSearchCount = Math.max(maxSearchCount, countPausedSearches(attempts));
+    }
+
+    assertThat(maxSearchCount).isEqualTo(SuspendedAttempts.MAX_SEARCH_COUNT);
+    for (int index = 0; index < attempts.size(); index++) {
+      ScriptedShard alone = ScriptedShard.createWithComponentLimit(40);
+      Attempt expected = alone.submitPlan(1, attempts.get(index).getPlan().decodePlan());
+      assertThat(shard.findStatus(attempts.get(index))).isEqualTo(alone.findStatus(expected));
+    }
+  }
+
+  @Test
+  void sharesLongSearchAmongEqualFormulas() {
+    List<Attempt> attempts = addHardPlans(4, _ -> 1);
+    long maxSearchCount = 0;
+    while (shard.engine.evaluateNextAttempts()) {
+      maxSearchCount = Math.max(maxSearchCount, countPausedSearches(attempts));
+    }
+
+    assertThat(maxSearchCount).isOne();
+    assertThat(attempts).allMatch(attempt -> shard.findStatus(attempt) == Status.EXCLUDED);
+  }
+
+  /** Each plan has its own slot, and the formula of the seed that {@code getSeed} gives it. */
+  private List<Attempt> addHardPlans(int count, IntUnaryOperator getSeed) {
+    List<Attempt> attempts = new ArrayList<>();
+    for (int index = 0; index < count; index++) {
+      long startSeconds = BASE_SECONDS + 60L * index;
+      Constraint[] constraints =
+          Stream.of(createHalvedSets(24, 24, getSeed.applyAsInt(index)))
+              .map(clause -> clause.withWindow(Window.ofSeconds(startSeconds, startSeconds + 60)))
+              .toArray(Constraint[]::new);
+      attempts.add(shard.addPlan(index + 1, createConstraints("hard", constraints)));
+    }
+    attempts.forEach(shard.engine::commitAttempt);
+    shard.engine.advanceWatermark(0, getPosition(count));
+    shard.engine.advanceWatermark(1, getPosition(count));
+    return attempts;
+  }
+
+  private long countPausedSearches(List<Attempt> attempts) {
+    return attempts.stream()
+        .filter(attempt -> !shard.decisions.containsKey(attempt))
+        .map(attempt -> ((TrackedAttempt) attempt).progress.search())
+        .filter(Objects::nonNull)
+        .distinct()
+        .count();
+  }
+
+  @Test
   void waitsForNoUndecidedPlanOfSatisfiableComponent() {
     shard.addPlan(1, createConstraints("uncommitted", createClause(true, 1, 10, 13)));
     Attempt closure =
@@ -121,7 +190,11 @@ class CorridorBoundTest {
 
   /** Returns constraints that close exactly half of each of some random halves of the corridors. */
   private static Constraint[] createHalvedSets(int corridorCount, int setCount) {
-    Random random = new Random(1);
+    return createHalvedSets(corridorCount, setCount, 1);
+  }
+
+  private static Constraint[] createHalvedSets(int corridorCount, int setCount, long seed) {
+    Random random = new Random(seed);
     List<Constraint> constraints = new ArrayList<>();
     for (int set = 0; set < setCount; set++) {
       List<String> names =

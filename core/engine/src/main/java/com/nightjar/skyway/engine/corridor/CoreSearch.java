@@ -1,8 +1,10 @@
 package com.nightjar.skyway.engine.corridor;
 
 import com.nightjar.skyway.model.PlanId;
+import java.nio.IntBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,10 +19,15 @@ public final class CoreSearch {
   /** The clauses of one active plan, its reservations included. */
   public record Member(PlanId id, List<Clause> clauses) {}
 
+  /** All that a search's result and core depend on. */
+  record Input(FormulaBuilder.Network network, List<PlanId> memberIds, IntBuffer clauses) {}
+
   private final FormulaBuilder builder;
   private final FormulaBuilder.Network network;
   private final List<Clause> ownClauses;
+  private final List<Member> members;
   private final List<Member> core;
+  private boolean isShared;
   private Result result = Result.UNKNOWN;
   private boolean isFinished;
 
@@ -45,6 +52,7 @@ public final class CoreSearch {
     this.builder = builder;
     this.network = network;
     this.ownClauses = ownClauses;
+    this.members = members;
     core = new ArrayList<>(members);
   }
 
@@ -58,6 +66,28 @@ public final class CoreSearch {
         applyTrial(trialResult, formula.isMonotonic());
       }
     }
+    return isFinished;
+  }
+
+  /**
+   * Returns the recent search of an equal input, or else this one, which later callers then get.
+   * The flights through one corridor thus pay for a long search once.
+   */
+  public CoreSearch shareSearch() {
+    if (isShared) {
+      return this;
+    }
+    isShared = true;
+    IntStream.Builder words = IntStream.builder();
+    encodeClauses(ownClauses, words);
+    members.forEach(member -> encodeClauses(member.clauses(), words));
+    List<PlanId> memberIds = members.stream().map(Member::id).toList();
+    return builder
+        .getCache()
+        .shareSearch(new Input(network, memberIds, IntBuffer.wrap(words.build().toArray())), this);
+  }
+
+  public boolean isFinished() {
     return isFinished;
   }
 
@@ -75,6 +105,14 @@ public final class CoreSearch {
     List<PlanId> ids = new ArrayList<>(core.size());
     core.forEach(member -> ids.add(member.id()));
     return List.copyOf(ids);
+  }
+
+  private static void encodeClauses(List<Clause> clauses, IntStream.Builder words) {
+    words.add(clauses.size());
+    for (Clause clause : clauses) {
+      words.add(clause.isClosure() ? 1 : 0).add(clause.atLeast()).add(clause.corridors().length);
+      IntStream.of(clause.corridors()).forEach(words);
+    }
   }
 
   private Formula buildTrial(WorkBudget budget) {

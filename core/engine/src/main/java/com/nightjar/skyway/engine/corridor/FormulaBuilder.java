@@ -55,6 +55,10 @@ public final class FormulaBuilder {
     return new Formula(components, isMonotonic);
   }
 
+  SearchCache getCache() {
+    return cache;
+  }
+
   private void addClause(Clause clause) {
     int valueFlag = clause.isClosure() ? IS_CLOSED : IS_OPEN;
     int clauseFlags = clause.isChoice() ? IS_LINKED : valueFlag;

@@ -4,7 +4,9 @@ import com.nightjar.skyway.model.Airspace;
 import java.nio.IntBuffer;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.SequencedMap;
 
 /** The results and solutions of earlier searches. They save work, and change no result. */
 final class SearchCache {
@@ -13,6 +15,10 @@ final class SearchCache {
   /** The memory of an entry besides its clauses, in words of 4 bytes. */
   private static final int ENTRY_WORD_COUNT = 32;
 
+  private static final int MAX_SHARED_SEARCH_COUNT = 32;
+
+  private final SequencedMap<CoreSearch.Input, CoreSearch> searchByInput =
+      LinkedHashMap.newLinkedHashMap(MAX_SHARED_SEARCH_COUNT);
   private final Map<IntBuffer, Result> resultByClauses = new HashMap<>();
   private final BitSet closedCorridors = new BitSet();
   private int wordCount;
@@ -28,6 +34,16 @@ final class SearchCache {
     }
     wordCount += ENTRY_WORD_COUNT + packedClauses.length;
     resultByClauses.put(IntBuffer.wrap(packedClauses), result);
+  }
+
+  /** Returns the search of {@code input}, which is {@code newSearch} unless one is recent. */
+  CoreSearch shareSearch(CoreSearch.Input input, CoreSearch newSearch) {
+    CoreSearch search = searchByInput.getOrDefault(input, newSearch);
+    searchByInput.putLast(input, search);
+    if (searchByInput.size() > MAX_SHARED_SEARCH_COUNT) {
+      searchByInput.pollFirstEntry();
+    }
+    return search;
   }
 
   boolean wasClosed(int networkIndex, int corridor) {

@@ -67,16 +67,38 @@ final class PartitionReader {
   }
 
   <T> void startRead(PartitionRequest.Read<T> read, ResponseHandler<ReadResult<T>> handler) {
-    long nowMicros = health.getMonotonicMicros();
     if (read.query().isLarge(airspace)) {
-      waitingReads.startRead(
-          () -> findPosition(read),
-          ResponseHandlers.createHandler(
-              position -> addLargeRead(read.query(), position, handler), handler::onError),
-          nowMicros);
+      startLargeRead(read, handler);
     } else {
-      waitingReads.startRead(() -> evaluateSmallRead(read), handler, nowMicros);
+      waitingReads.startRead(
+          () -> evaluateSmallRead(read),
+          read.query() instanceof Query.DryRun ? createSlicingHandler(read, handler) : handler,
+          health.getMonotonicMicros());
     }
+  }
+
+  private <T> void startLargeRead(
+      PartitionRequest.Read<T> read, ResponseHandler<ReadResult<T>> handler) {
+    waitingReads.startRead(
+        () -> findPosition(read),
+        ResponseHandlers.createHandler(
+            position -> addLargeRead(read.query(), position, handler), handler::onError),
+        health.getMonotonicMicros());
+  }
+
+  /** No operator's share bounds the number of small dry runs, so they get half of the queue. */
+  private <T> ResponseHandler<ReadResult<T>> createSlicingHandler(
+      PartitionRequest.Read<T> read, ResponseHandler<ReadResult<T>> handler) {
+    return ResponseHandlers.createHandler(
+        handler::onResult,
+        error -> {
+          if (error instanceof ReadSlicer.LongSearchException
+              && largeReads.size() < MAX_LARGE_READ_COUNT / 2) {
+            startLargeRead(read, handler);
+          } else {
+            handler.onError(error);
+          }
+        });
   }
 
   /** Answers a plan that is sent again. Whether it is still active is a read at {@code session}. */

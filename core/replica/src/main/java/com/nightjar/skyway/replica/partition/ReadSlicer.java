@@ -53,6 +53,15 @@ final class ReadSlicer {
    */
   record Slices<T>(long count, LongPredicate runSlice, Supplier<T> getValue) {}
 
+  /** Ends a query whose size did not show that it needs slices. */
+  static final class LongSearchException extends RequestException {
+    private static final long serialVersionUID = 1;
+
+    LongSearchException() {
+      super(ErrorCode.OVERLOADED, "too many dry runs wait for a long search of a corridor formula");
+    }
+  }
+
   private final Airspace airspace;
   private final EngineReader engine;
 
@@ -80,10 +89,19 @@ final class ReadSlicer {
             Verdict saved = findSavedVerdict(dryRun.plan(), position);
             yield saved != null || isPending(dryRun.plan(), position)
                 ? saved
-                : engine.checkPlan(dryRun.plan(), position);
+                : checkSmallPlan(dryRun.plan(), position);
           }
           default -> throw new IllegalArgumentException(query + " is for the read worker");
         };
+  }
+
+  private @Nullable Verdict checkSmallPlan(EncodedPlan plan, long position) {
+    DryRun dryRun = engine.startDryRun(plan, position);
+    Verdict vote = dryRun.checkUntilLongSearch();
+    if (dryRun.isSearching()) {
+      throw new LongSearchException();
+    }
+    return vote;
   }
 
   /**

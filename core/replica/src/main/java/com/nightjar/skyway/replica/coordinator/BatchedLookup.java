@@ -8,7 +8,7 @@ import java.util.function.BiConsumer;
 
 /** Looks up any number of keys, a bounded number at a time, and stops at the first error. */
 final class BatchedLookup<K, V> {
-  private static final int BATCH_SIZE = 32;
+  static final int BATCH_SIZE = 32;
 
   private final TaskQueue tasks;
   private final List<K> keys;

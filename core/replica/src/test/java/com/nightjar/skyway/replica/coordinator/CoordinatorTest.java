@@ -8,6 +8,7 @@ import com.nightjar.skyway.model.AirspaceConfig;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.Configuration;
+import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.Contingencies;
 import com.nightjar.skyway.model.DecidedPlan;
@@ -59,6 +60,7 @@ import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -142,6 +144,51 @@ final class CoordinatorTest implements NodeEnvironment, PartitionService {
 
     assertThat(errors).singleElement().asString().contains("has no verdict yet");
     assertThat(readCount).isBetween(500, 1002);
+  }
+
+  @Test
+  void readsEachMemberOfRepeatedLargeCoreOnce() {
+    List<PlanId> core = prepareExclusion(2000, 0);
+
+    submitPlan(createFlight("acme", "late", CellSet.of(CELL)).plan().decodePlan(), 0);
+    runSteps(100, 1000);
+    submitPlan(createFlight("bolt", "late", CellSet.of(CELL)).plan().decodePlan(), 0);
+
+    assertThat(readCount).isEqualTo(2000);
+    assertThat(results)
+        .map(result -> ((Acknowledgement) result).otherOperatorFlights())
+        .containsExactly(core.subList(1000, 2000), core.subList(0, 1000));
+  }
+
+  @Test
+  void acknowledgesExclusionWhoseCoreIsNotReadInTime() {
+    prepareExclusion(2000, 10_000);
+
+    submitPlan(createFlight("acme", "late", CellSet.of(CELL)).plan().decodePlan(), 0);
+    runSteps(100, 1000);
+
+    assertThat(readCount).isLessThan(200);
+    assertThat(results).singleElement().extracting("verdict").isNull();
+  }
+
+  /** Returns a core whose first half is acme's, and whose second is bolt's. */
+  private List<PlanId> prepareExclusion(int coreSize, long readMicros) {
+    Map<PlanId, DecidedPlan> memberById = new LinkedHashMap<>();
+    for (int index = 0; index < coreSize; index++) {
+      DecidedPlan member =
+          createFlight(index < coreSize / 2 ? "acme" : "bolt", "f" + index, CellSet.of(CELL));
+      memberById.put(member.getId(), member);
+    }
+    List<PlanId> core = List.copyOf(memberById.keySet());
+    Verdict verdict = Verdict.createExcluded(Conflict.createCorridor(0, 0, core));
+    acknowledgement = new Acknowledgement(core.getFirst(), START_POSITION, START_POSITION, verdict);
+    answerRead =
+        read -> {
+          nowMicros += readMicros;
+          DecidedPlan member = memberById.get(((Query.PlanById) read.query()).id());
+          return new ReadResult<>(START_POSITION, new PlanState(member, null));
+        };
+    return core;
   }
 
   @Test

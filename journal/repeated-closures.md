@@ -3,6 +3,8 @@
 `--end +2h` gives each run another window, and so another plan. The command remembered its undecided windows in a file, and the console in memory. After
 [five rounds of fixes](bug-delayed-request-leaves-second-freeze.md), another session file, a concurrent run or a reload still left a freeze that the printed `cancel` line missed.
 
+Release 0.5.0 replaced the limit of 5 s and the read by area with [leases and labels](closure-leases.md), and [changed what a repetition is](bug-repeated-closure-leaves-second-freeze.md).
+
 ## Options
 
 Only the last was built; the others are reasoned.

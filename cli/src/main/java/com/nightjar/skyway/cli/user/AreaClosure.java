@@ -6,6 +6,7 @@ import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.AreaSelection;
 import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.Closures;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Permits;
@@ -29,7 +30,9 @@ final class AreaClosure {
   private final String reference;
   private final CellSet cells;
   private final Window window;
-  private final Permits permits;
+
+  /** Those of the request, and after {@link #freezeArea} those of the freeze. */
+  private Permits permits;
 
   AreaClosure(
       SkywayClient client,
@@ -46,7 +49,9 @@ final class AreaClosure {
     this.window = window;
   }
 
-  /** Returns the active freeze, whose window includes that of any earlier run. */
+  /**
+   * Returns the active freeze, which keeps the window and the current permits of an earlier run.
+   */
   PlanAnswer freezeArea(String reason) {
     Constraint freeze =
         new Constraint.Freeze(
@@ -61,7 +66,12 @@ final class AreaClosure {
           "freeze %s was cancelled while the command ran, so the area is open; run the command again to close it",
           answer.id());
     }
+    permits = Closures.getPermits(Objects.requireNonNull(answer.plan()).constraints().getFirst());
     return answer;
+  }
+
+  Permits getPermits() {
+    return permits;
   }
 
   /** Calls {@link SkywayClient#closeArea}, and names the plan if the outcome is unknown. */

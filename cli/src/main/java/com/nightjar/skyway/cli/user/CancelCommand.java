@@ -60,9 +60,10 @@ public final class CancelCommand implements Callable<Integer> {
     }
   }
 
-  /** The id of a closure also names the freezes of its repetitions. */
+  /** The id of a closure also names its later versions. */
   private static List<PlanId> resolveTarget(SkywayClient client, PlanAnswer target) {
-    return target.plan() instanceof Plan plan && Closures.findOnlyFreeze(plan) != null
+    return target.plan() instanceof Plan plan
+            && (Closures.findOnlyFreeze(plan) != null || Closures.hasOnlyFreezes(plan))
         ? client.readClosure(target.id()).plans()
         : List.of(target.id());
   }

@@ -113,6 +113,7 @@ public final class CloseAreaCommand implements Callable<Integer> {
       times.synchronizeClock(client);
       Window window = times.createWindow();
       CellSet cells = area.coverArea(client.getAirspace(), times, output);
+      Permits permits = new Permits(exemptOperators, bindsEmergencies);
       AreaClosure closure =
           new AreaClosure(
               client,
@@ -121,8 +122,16 @@ public final class CloseAreaCommand implements Callable<Integer> {
                   reference, "closure " + Cells.formatCell(cells.getCell(0))),
               cells,
               window,
-              new Permits(exemptOperators, bindsEmergencies));
+              permits);
       PlanAnswer freeze = closure.freezeArea(reason);
+      if (!closure.getPermits().equals(permits)) {
+        output.printWarning(
+            "the closure keeps its current permits: it exempts %s and %s emergencies; change them with skyway permit %s"
+                .formatted(
+                    closure.getPermits().exemptOperators(),
+                    closure.getPermits().bindsEmergencies() ? "binds" : "does not bind",
+                    freeze.id()));
+      }
       Window frozen = Objects.requireNonNull(freeze.plan()).constraints().getFirst().window();
       try {
         Withdrawals withdrawals = closure.createWithdrawals();

@@ -10,14 +10,18 @@ import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.cli.CommandResult;
 import com.nightjar.skyway.client.SkywayClient;
+import com.nightjar.skyway.model.AmendRequest;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Cells;
+import com.nightjar.skyway.model.Closures;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.Contingencies;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Noise;
+import com.nightjar.skyway.model.Permits;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.WeeklySchedule;
 import com.nightjar.skyway.model.Window;
@@ -49,7 +53,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Repeated closures leave no freeze after the reopening. Each test has its own latitude. */
 @Timeout(120)
 class RepeatedClosureClusterTest {
-  private static final AtomicInteger NEXT_LATITUDE = new AtomicInteger(20);
+  private static final AtomicInteger NEXT_LATITUDE = new AtomicInteger(10);
 
   private static SecureCluster cluster;
   private static OperatorClients clients;
@@ -158,13 +162,7 @@ class RepeatedClosureClusterTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "fire, -600, 86400",
-    "fire, 1200, 2400",
-    "fire, 1200, 7200",
-    "fire, 3600, 7200",
-    "flood, 0, 3600"
-  })
+  @CsvSource({"fire, 1200, 2400", "fire, 1200, 7200", "fire, 3600, 7200", "flood, 0, 3600"})
   void keepsClosureThatIsNoRepetition(String reference, long startOffset, long endOffset)
       throws IOException {
     PlanId otherId =
@@ -173,6 +171,116 @@ class RepeatedClosureClusterTest {
     reopenArea(getClient().closeArea(createClosure(0, 3600)).id());
 
     assertThat(listFreezes()).extracting(ListedPlan::id).containsExactly(otherId);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"300, 7180, 7200", "-20, 10800, 10800", "0, 1800, 7200", "600, 1800, 7200"})
+  void repetitionWithOtherBoundsLeavesOneFreeze(long startOffset, long endOffset, long expectedEnd)
+      throws IOException {
+    getClient().closeArea(createClosure(0, 7200));
+
+    PlanAnswer answer = getClient().closeArea(createClosure(startOffset, endOffset));
+
+    assertThat(answer.plan().findEnclosingWindow().getEndSeconds())
+        .isGreaterThanOrEqualTo(nowSeconds + expectedEnd);
+    reopenArea(answer.id());
+    assertThat(listFreezes()).isEmpty();
+  }
+
+  @Test
+  void cancellationKeepsClosureWithOtherPermits() throws IOException {
+    PlanId firstId = runClosure(0, "close-area", location, "--end=+2h", "--exempt=bolt");
+    PlanId secondId = runClosure(0, "close-area", location, "--end=+2h");
+    getClient().changePermits(firstId, _ -> Permits.NONE);
+
+    reopenArea(firstId);
+
+    assertThat(listFreezes()).extracting(ListedPlan::id).containsExactly(secondId);
+  }
+
+  /** The change of permits omits the first 10 minutes, and is later than the request's as_of. */
+  @Test
+  void delayedExtensionKeepsTheCurrentPermits() {
+    Permits permits = new Permits(List.of("medic"), true);
+    PlanId id = getClient().closeArea(createClosure(-600, 3600)).id();
+    Instant asOf = Instant.now().minusSeconds(10);
+    getClient().changePermits(id, _ -> permits);
+
+    PlanAnswer answer = sendClosure(createClosure(-600, 7200), asOf, 0);
+
+    assertThat(listFreezes()).extracting(ListedPlan::id).containsExactly(answer.id());
+    assertThat(Closures.getPermits(answer.plan().constraints().getFirst())).isEqualTo(permits);
+    assertThat(answer.plan().findEnclosingWindow().getEndSeconds())
+        .isGreaterThanOrEqualTo(nowSeconds + 7200);
+  }
+
+  @Test
+  void repeatedCommandWithdrawsNoFlightWithALaterPermit() throws IOException {
+    String[] command = {"close-area", location, "--end=+2h", "--withdraw"};
+    getClient().changePermits(runClosure(-120, command), _ -> new Permits(List.of("acme"), false));
+    Reservation reservation =
+        new Reservation(cells, 1, Window.ofSeconds(nowSeconds + 600, nowSeconds + 660));
+    PlanId flightId =
+        clients
+            .submitPlan(
+                new Plan("acme", "a", 1, 60, false, List.of(reservation), List.of(), List.of()))
+            .id();
+
+    runClosure(0, command);
+
+    assertThat(getClient().readPlan(flightId).active()).isTrue();
+    assertThat(listFreezes()).hasSize(1);
+  }
+
+  /** The schedule covers no slot of the first window. */
+  @Test
+  void firstIdNamesExtensionOfScheduledClosure() {
+    PlanId firstId = getClient().closeArea(createScheduledClosure(3600)).id();
+    PlanId lastId = getClient().closeArea(createScheduledClosure(7 * 86_400)).id();
+
+    assertThat(getClient().readClosure(firstId).plans()).containsExactly(lastId);
+  }
+
+  @Test
+  void firstIdNamesVersionWithOtherCells() throws IOException {
+    PlanId firstId = getClient().closeArea(createClosure(0, 3600)).id();
+    Constraint freeze =
+        new Constraint.Freeze(
+            Window.ofSeconds(nowSeconds, nowSeconds + 3600),
+            AbstractFlightClusterTest.createDisk(latitude, 1));
+    clients.submitPlan(
+        createClosure(0, 3600).withEffects(List.of(), List.of(freeze), List.of(firstId)));
+
+    assertThat(reopenArea(firstId)).isEqualTo(reopenArea(firstId));
+    assertThat(listFreezes()).isEmpty();
+  }
+
+  @Test
+  void declarationAfterAmendmentExtendsOnlyThatOfTheSameFlight() throws IOException {
+    PlanId flightId = submitAirborneFlight();
+    Plan otherFlight =
+        getClient().readPlan(flightId).plan().withOptions(Plan.Options.DEFAULT.withRetryCount(1));
+    PlanId otherId =
+        runClosure(0, "declare", location, clients.submitPlan(otherFlight).id().toString());
+    PlanId firstId = runClosure(-120, "declare", location, flightId.toString());
+    PlanId amendedId =
+        getClient().amendPlan(flightId, AmendRequest.ofShift(Instant.now(), 60)).id();
+
+    PlanId lastId = runClosure(0, "declare", location, amendedId.toString());
+
+    assertThat(listFreezes()).extracting(ListedPlan::id).containsExactly(otherId, lastId);
+    assertThat(getClient().readClosure(firstId).plans()).containsExactly(lastId);
+  }
+
+  /** A concurrent request that has missed the freeze gets a position up to 250 ms above it. */
+  @Test
+  void answerFollowsTheLeasesOfConcurrentRequests() {
+    PlanAnswer answer = getClient().closeArea(createClosure(0, 3600));
+
+    assertThat(Positions.parsePosition("through", answer.appliedSet().through()))
+        .isGreaterThanOrEqualTo(
+            Positions.parsePosition("position", answer.position())
+                + Positions.createPosition(250_000, 0));
   }
 
   @Test
@@ -293,20 +401,23 @@ class RepeatedClosureClusterTest {
 
   @Test
   void answersClosureWhoseScheduleCoversNoSlot() {
+    Plan closure = createScheduledClosure(3600);
+
+    assertThat(sendClosure(closure, Instant.now(), 0).id())
+        .isEqualTo(getClient().computePlanId(closure));
+  }
+
+  private Plan createScheduledClosure(long endOffset) {
     DayOfWeek laterDay = LocalDate.now(ZoneOffset.UTC).getDayOfWeek().plus(3);
     WeeklySchedule schedule =
         WeeklySchedule.of("UTC", List.of(new WeeklySchedule.Period(laterDay, 0, 60)));
     Constraint.Terms terms =
-        new Constraint.Terms(Window.ofSeconds(nowSeconds, nowSeconds + 3600), schedule, "");
-    Plan closure =
-        createClosure(0, 3600)
-            .withEffects(
-                List.of(),
-                List.of(new Constraint.Freeze(terms, cells, Constraint.Freeze.ALL_LAYERS)),
-                List.of());
-
-    assertThat(sendClosure(closure, Instant.now(), 0).id())
-        .isEqualTo(getClient().computePlanId(closure));
+        new Constraint.Terms(Window.ofSeconds(nowSeconds, nowSeconds + endOffset), schedule, "");
+    return createClosure(0, 3600)
+        .withEffects(
+            List.of(),
+            List.of(new Constraint.Freeze(terms, cells, Constraint.Freeze.ALL_LAYERS)),
+            List.of());
   }
 
   @Test

@@ -44,6 +44,13 @@ public final class Closures {
         : null;
   }
 
+  /** Returns whether {@code plan} has freezes and no other effect, and is no declaration. */
+  public static boolean hasOnlyFreezes(Plan plan) {
+    return !plan.isFlight()
+        && !plan.constraints().isEmpty()
+        && plan.constraints().stream().allMatch(Constraint.Freeze.class::isInstance);
+  }
+
   /** Returns the closures among the constraints of {@code plan}. */
   public static List<Constraint.CellConstraint> listClosures(Plan plan) {
     return plan.constraints().stream()

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings(
     "ArrayRecordComponent") // The content is shared without copies; the id is equality.
 public record EncodedPlan(PlanId id, byte[] content, long clockOffsetMicros) {
+  /** Ordinary steering keeps the position clock closer than this to the service time. */
+  public static final long MIN_CLOCK_OFFSET_MICROS = 250_000;
+
   public EncodedPlan(PlanId id, byte[] content) {
     this(id, content, 0);
   }

@@ -11,9 +11,6 @@ import com.nightjar.skyway.replication.Replicator;
 
 /** Gives attempts their positions, and appends entries to this node's stream. */
 final class Stamper {
-  /** Ordinary steering keeps the position clock closer than this to the service time. */
-  private static final long MIN_CLOCK_OFFSET_MICROS = 250_000;
-
   private final Replicator replicator;
   private final StatusRegistry registry;
   private final PositionAllocator allocator;
@@ -39,7 +36,7 @@ final class Stamper {
   Proposal addClockOffset(Proposal proposal) {
     long offsetMicros = replicator.getClockGapMicros();
     return proposal.withClockOffset(
-        Math.abs(offsetMicros) < MIN_CLOCK_OFFSET_MICROS ? 0 : offsetMicros);
+        Math.abs(offsetMicros) < EncodedPlan.MIN_CLOCK_OFFSET_MICROS ? 0 : offsetMicros);
   }
 
   /**

@@ -8,14 +8,15 @@ import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.Contingencies;
 import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.Permits;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Replacement;
 import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.RequestTime;
 import com.nightjar.skyway.model.Window;
-import com.nightjar.skyway.server.closure.ClosureVersions.Version;
 import com.nightjar.skyway.server.filing.PlanService;
 import com.nightjar.skyway.server.read.ReadService;
 import com.nightjar.skyway.server.request.Failures;
@@ -35,16 +36,21 @@ import org.jspecify.annotations.Nullable;
  * One request to close an area. Each step reads the active versions that the request repeats, and
  * replaces them by one freeze over all their windows and its own. The request ends once a read
  * shows a single version that covers it, so the later of two concurrent requests merges both.
+ *
+ * <p>An extension is conditional on its targets. A first version has none, so its read gives it a
+ * lease: it gets no position later than that after the read. No request names a closure before it
+ * has read through the leases of all that may have missed its first version. So those are merged
+ * before anyone can reopen it, however long their nodes pause.
  */
 final class ClosureFiling {
   /** The wait for all verdicts together. */
   private static final long WAIT_MILLIS = 15_000;
 
-  /** A plan gets no position later than this after the read on which it rests. */
-  private static final long MAX_READ_AGE_MICROS = 5_000_000;
-
-  /** How far a client's estimate of the service time may lie behind the positions. */
-  private static final long MAX_AS_OF_ERROR_MICROS = 2_000_000;
+  /**
+   * The leases of successive attempts. Only the first is awaited. The others close the area in a
+   * cluster that is too slow for it.
+   */
+  private static final List<Long> LEASE_MICROS = List.of(250_000L, 1_000_000L, 5_000_000L);
 
   private final Airspace airspace;
   private final ReplicaCalls replica;
@@ -53,14 +59,14 @@ final class ClosureFiling {
   private final Executor workers;
   private final RequestContext context;
   private final Plan request;
-  private final Constraint freeze;
+  private final Constraint.Freeze freeze;
   private final ClosureVersions versions;
-  private final long asOfPosition;
+  private final RequestTime requestTime;
 
   private long position;
-  private long readStartPosition;
   private int retryCount;
-  private @Nullable PlanId lastSavedId;
+  private int leaseIndex;
+  private boolean mayHaveSavedPlan;
   private @Nullable PlanAnswer outcome;
 
   /** {@code request} is a valid plan with only a freeze, which the caller may file. */
@@ -72,7 +78,7 @@ final class ClosureFiling {
       Executor workers,
       RequestContext context,
       Plan request,
-      long asOfNanos) {
+      RequestTime requestTime) {
     this.airspace = airspace;
     this.replica = replica;
     this.plans = plans;
@@ -80,74 +86,87 @@ final class ClosureFiling {
     this.workers = workers;
     this.context = context;
     this.request = request;
-    freeze = request.constraints().getFirst();
+    this.requestTime = requestTime;
+    freeze = (Constraint.Freeze) request.constraints().getFirst();
     retryCount = request.options().retryCount();
-    versions =
-        new ClosureVersions(
-            replica, PlanCodec.encodePlan(request, airspace), /* ignoresPermits= */ false);
-    // Positions may lead or lag the service time, so only the age of the request carries over.
-    long ageMicros = TimeUnit.NANOSECONDS.toMicros(replica.getTimeNanos() - asOfNanos);
-    readStartPosition = replica.getClockPosition();
-    long sentPosition =
-        readStartPosition
-            - Positions.createPosition(
-                Math.clamp(ageMicros, 0, Positions.getMicros(readStartPosition)), 0);
-    // A request follows the plans of its session, but a resend's session also covers later ones.
-    asOfPosition =
-        Math.clamp(
-            context.session(),
-            sentPosition,
-            sentPosition + Positions.createPosition(MAX_AS_OF_ERROR_MICROS, 0));
+    versions = new ClosureVersions(replica, workers, PlanCodec.encodePlan(request, airspace));
   }
 
   /** Yields the closure's plan, which is inactive if it was reopened after the request was made. */
   CompletableFuture<PlanAnswer> closeArea() {
-    return versions
-        .readLatestPosition(context)
-        .thenCompose(latestPosition -> {
-          position = latestPosition;
-          return Futures.repeatStep(() ->
-              versions.listVersions(context, position).thenComposeAsync(this::takeStep, workers));
-        })
+    return readLatestPosition()
+        .thenCompose(_ ->
+            Futures.repeatStep(() ->
+                versions.listVersions(context, position).thenComposeAsync(this::takeStep, workers)))
         .thenApply(_ -> Objects.requireNonNull(outcome))
         .exceptionally(this::throwFailure);
   }
 
+  private CompletableFuture<Boolean> readLatestPosition() {
+    return versions
+        .readLatestPosition(context)
+        .thenApply(latestPosition -> {
+          position = Math.max(position, latestPosition);
+          return true;
+        });
+  }
+
   /** Yields false once there is an {@link #outcome}. */
-  private CompletableFuture<Boolean> takeStep(List<Version> allVersions) {
-    List<Version> repeated = allVersions.reversed().stream().filter(this::repeatsVersion).toList();
-    List<Version> targets = new ArrayList<>();
+  private CompletableFuture<Boolean> takeStep(ClosureVersions.Listing listing) {
+    position = Math.max(position, listing.through());
+    List<ClosureVersion> repeated =
+        listing.versionById().values().stream().filter(this::repeatsVersion).toList().reversed();
+    List<ClosureVersion> targets = new ArrayList<>();
     Window window = freeze.window();
-    for (Version version : repeated) {
+    for (ClosureVersion version : repeated) {
       if (version.isActive() && joinWindows(window, version.window()) instanceof Window joined) {
         targets.add(version);
         window = joined;
       }
     }
     if (targets.size() == 1 && coversRequest(targets.getFirst().window())) {
-      return readOutcome(
-          targets.getFirst().id(), targets.getFirst().position(), /* wasActive= */ true);
+      return confirmVersion(targets.getFirst(), listing.through());
     }
-    boolean isOpen = repeated.stream().noneMatch(Version::isActive);
+    boolean isOpen = repeated.stream().noneMatch(ClosureVersion::isActive);
     boolean isCovered = targets.stream().anyMatch(target -> coversRequest(target.window()));
-    for (Version version : repeated) {
+    for (ClosureVersion version : repeated) {
       // A shorter version that remains must not be extended over the reopened slots.
       if ((isOpen || (!isCovered && coversRequest(version.window())))
-          && version.replacement() instanceof Replacement reopening
-          && reopening.position() > asOfPosition) {
-        return readOutcome(version.id(), reopening.position(), /* wasActive= */ false);
+          && version.replacement() instanceof Replacement replacement
+          && !keepsFreeze(listing.versionById().get(replacement.id()), version)
+          && precedesFiling(replacement.position(), replacement.getFiledMicros())) {
+        return readOutcome(version.id(), replacement.position(), /* wasActive= */ false);
       }
     }
-    return submitFreeze(window, targets.stream().map(Version::id).toList());
+    return targets.isEmpty()
+        ? submitFirstVersion(listing.through())
+        : submitFreeze(window, targets, Long.MAX_VALUE);
   }
 
   /** Returns whether {@code version} may stem from an earlier, concurrent or later repetition. */
-  private boolean repeatsVersion(Version version) {
+  private boolean repeatsVersion(ClosureVersion version) {
     Window own = freeze.window();
-    Window other = version.window();
-    return (other.startNanos() <= own.startNanos() && other.endNanos() <= own.endNanos())
-        || version.isConcurrentWith(own)
-        || (version.position() > asOfPosition && other.endNanos() >= own.endNanos());
+    ClosureVersion.Request other = version.request();
+    long shiftNanos = ClosureVersion.MAX_CONCURRENT_SHIFT_NANOS;
+    return version.hasListedPermits()
+        && other.window().overlapsWindow(own)
+        && (other.window().startNanos() - shiftNanos
+                < Math.max(own.startNanos(), replica.getTimeNanos())
+            || (precedesFiling(other.position(), other.filedMicros())
+                && other.window().endNanos() > own.endNanos() - shiftNanos));
+  }
+
+  /** An extension and a change of permits are no reopening. */
+  private boolean keepsFreeze(@Nullable ClosureVersion next, ClosureVersion version) {
+    return next != null
+        && next.window().startNanos()
+            <= Math.max(version.window().startNanos(), replica.getTimeNanos())
+        && next.window().endNanos() >= version.window().endNanos();
+  }
+
+  private boolean precedesFiling(long filedPosition, long filedMicros) {
+    return requestTime.precedesFiling(
+        filedPosition, filedMicros, TimeUnit.NANOSECONDS.toMicros(replica.getTimeNanos()));
   }
 
   /** Returns the union of two overlapping windows, or null if no contingency can cover its rest. */
@@ -168,22 +187,62 @@ final class ClosureFiling {
         && (window.isOpenEnded() || slots.endNanos() >= freeze.window().endNanos());
   }
 
-  private CompletableFuture<Boolean> submitFreeze(Window window, List<PlanId> targets) {
+  /** Yields true if the read at {@code through} may lack a concurrent request's first version. */
+  private CompletableFuture<Boolean> confirmVersion(ClosureVersion version, long through) {
+    long leaseEnd =
+        version.firstRequests().stream()
+                .mapToLong(ClosureVersion.Request::position)
+                .min()
+                .orElseThrow()
+            + getLease(0);
+    if (through >= leaseEnd) {
+      return readOutcome(version.id(), version.position(), /* wasActive= */ true);
+    }
+    position = Math.max(position, leaseEnd);
+    return CompletableFuture.completedFuture(true);
+  }
+
+  /** After an attempt without a position, the next step reads again, with a longer lease. */
+  private CompletableFuture<Boolean> submitFirstVersion(long through) {
+    return submitFreeze(freeze.window(), List.of(), through + getLease(leaseIndex))
+        .exceptionallyCompose(failure -> {
+          RequestException error = Failures.getRequestException(failure);
+          mayHaveSavedPlan |= error.getCode() == ErrorCode.OUTCOME_UNKNOWN;
+          boolean mayHaveExpired =
+              error.getCode() == ErrorCode.UNAVAILABLE
+                  || error.getCode() == ErrorCode.OUTCOME_UNKNOWN;
+          return mayHaveExpired
+                  && ++leaseIndex < LEASE_MICROS.size()
+                  && context.getRemainingMillis(WAIT_MILLIS) > 0
+              ? readLatestPosition()
+              : Failures.createFailedFuture(error);
+        });
+  }
+
+  private static long getLease(int index) {
+    return Positions.createPosition(LEASE_MICROS.get(index), 0);
+  }
+
+  private CompletableFuture<Boolean> submitFreeze(
+      Window window, List<ClosureVersion> targets, long until) {
+    Permits permits =
+        targets.stream()
+            .map(ClosureVersion::permits)
+            .reduce(Permits::intersectPermits)
+            .orElse(freeze.permits());
     Plan plan =
         request
-            .withEffects(List.of(), List.of(freeze.withWindow(window)), targets)
+            .withEffects(
+                List.of(),
+                List.of(freeze.withPermits(permits).withWindow(window)),
+                targets.stream().map(ClosureVersion::id).toList())
             .withOptions(request.options().withRetryCount(retryCount));
-    long until =
-        Math.max(position, readStartPosition) + Positions.createPosition(MAX_READ_AGE_MICROS, 0);
     CompletableFuture<SubmitAnswer> submission =
         plans.submitPlan(
             context.withSession(position), plan, WAIT_MILLIS, until, Function.identity());
     replica.flushRequests();
     return submission.thenCompose(verdict -> {
-      // The listing omits a freeze whose schedule covers no recent slot of its window.
-      boolean isUnlisted =
-          verdict.id().equals(lastSavedId) && Boolean.TRUE.equals(verdict.active());
-      lastSavedId = verdict.id();
+      mayHaveSavedPlan = true;
       if (!(verdict.position() instanceof String text)
           || context.getRemainingMillis(WAIT_MILLIS) == 0) {
         throw new RequestException(
@@ -198,7 +257,7 @@ final class ClosureFiling {
       }
       boolean hasLostRace =
           verdict.conflict() instanceof ConflictAnswer conflict && conflict.target() != null;
-      return (verdict.status() == PlanStatus.ADMITTED && !isUnlisted) || hasLostRace
+      return verdict.status() == PlanStatus.ADMITTED || hasLostRace
           ? CompletableFuture.completedFuture(true)
           : readOutcome(verdict.id(), position, /* wasActive= */ false);
     });
@@ -218,6 +277,6 @@ final class ClosureFiling {
   }
 
   private PlanAnswer throwFailure(Throwable failure) {
-    throw Failures.getWriteFailure(failure, lastSavedId != null);
+    throw Failures.getWriteFailure(failure, mayHaveSavedPlan);
   }
 }

@@ -12,9 +12,9 @@ import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Replacement;
 import com.nightjar.skyway.model.RequestException;
-import com.nightjar.skyway.model.Window;
+import com.nightjar.skyway.model.RequestTime;
 import com.nightjar.skyway.replica.Query;
-import com.nightjar.skyway.server.closure.ClosureVersions.Version;
+import com.nightjar.skyway.replica.ReadBound;
 import com.nightjar.skyway.server.filing.PlanService;
 import com.nightjar.skyway.server.read.ReadService;
 import com.nightjar.skyway.server.request.RemovedPlans;
@@ -22,7 +22,7 @@ import com.nightjar.skyway.server.request.ReplicaCalls;
 import com.nightjar.skyway.server.request.RequestContext;
 import com.nightjar.skyway.server.request.UnknownPlanException;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -59,18 +59,18 @@ public final class ClosureService {
     Airspace current = airspace.get();
     PlanValidator.validatePlan(plan, current);
     context.caller().authorizeFiling(plan);
-    long sentNanos = Objects.requireNonNullElse(asOfNanos, replica.getTimeNanos());
-    return new ClosureFiling(current, replica, plans, reads, workers, context, plan, sentNanos)
+    RequestTime time = RequestTimes.createRequestTime(replica, context, asOfNanos);
+    return new ClosureFiling(current, replica, plans, reads, workers, context, plan, time)
         .closeArea();
   }
 
   /**
-   * Yields the plans to cancel in place of {@code id}: its last extension or change of permits, and
+   * Yields the plans to cancel in place of {@code id}: the last of its chain of replacements, and
    * the freeze of any concurrent request that failed before it merged the two.
    */
   public CompletableFuture<ClosureAnswer> getClosure(RequestContext context, PlanId id) {
     context.caller().authorizeReading();
-    CompletableFuture<List<Version>> versions =
+    CompletableFuture<List<PlanId>> targets =
         replica
             .runQuery(context.withConsistency(Consistency.LATEST), new Query.PlanById(id))
             .thenComposeAsync(
@@ -80,45 +80,79 @@ public final class ClosureService {
                         "no decided plan has id " + id, AppliedSet.of(result.through()));
                   }
                   context.caller().authorizeReading(decided);
-                  return Closures.findOnlyFreeze(decided.plan().decodePlan()) == null
-                      ? CompletableFuture.completedFuture(List.of())
-                      : new ClosureVersions(replica, decided.plan(), /* ignoresPermits= */ true)
-                          .listVersions(context, result.through());
+                  Plan plan = decided.plan().decodePlan();
+                  return Closures.findOnlyFreeze(plan) == null
+                      ? followReplacement(
+                          context, plan, result.value().replacedBy(), result.through(), List.of(id))
+                      : new ClosureVersions(replica, workers, decided.plan())
+                          .listVersions(context, result.through())
+                          .thenCompose(listing -> selectTargets(context, id, plan, listing));
                 },
                 workers);
-    return RemovedPlans.reportRemoval(
-        replica, context, id, versions.thenCompose(found -> selectTargets(context, id, found)));
+    replica.flushRequests();
+    return RemovedPlans.reportRemoval(replica, context, id, targets.thenApply(ClosureAnswer::new));
   }
 
-  private CompletableFuture<ClosureAnswer> selectTargets(
-      RequestContext context, PlanId id, List<Version> versions) {
-    Version last = null;
-    PlanId nextId = id;
-    for (Version version : versions) {
-      if (version.id().equals(nextId)) {
-        last = version;
-        nextId = version.replacement() instanceof Replacement next ? next.id() : null;
-      }
+  private CompletableFuture<List<PlanId>> selectTargets(
+      RequestContext context, PlanId id, Plan plan, ClosureVersions.Listing listing) {
+    if (!(findLastVersion(id, listing.versionById()) instanceof ClosureVersion last)) {
+      return CompletableFuture.completedFuture(List.of(id));
     }
-    if (last == null) {
-      return CompletableFuture.completedFuture(new ClosureAnswer(List.of(id)));
-    }
-    // Later versions of a declaration may lie wholly after the window of the first.
-    if (!last.id().equals(id)) {
-      return getClosure(context, last.id());
-    }
-    Window window = last.window();
-    // A freeze that follows the reopening is another closure.
-    long reopeningPosition =
-        last.replacement() instanceof Replacement reopening ? reopening.position() : Long.MAX_VALUE;
+    Replacement replacement = last.replacement();
     List<PlanId> activeIds =
-        versions.stream()
-            .filter(version -> version.position() < reopeningPosition)
+        listing.versionById().values().stream()
+            // A freeze that follows the reopening is another closure.
             .filter(version ->
-                version.isActive() && (version.isDeclaration() || version.isConcurrentWith(window)))
-            .map(Version::id)
+                version.isActive()
+                    && (replacement == null || version.position() < replacement.position()))
+            .filter(version ->
+                plan.isContingency()
+                    ? version.window().overlapsWindow(last.window())
+                    : version.isConcurrentWith(last))
+            .map(ClosureVersion::id)
             .toList();
-    return CompletableFuture.completedFuture(
-        new ClosureAnswer(activeIds.isEmpty() ? List.of(id) : activeIds));
+    return followReplacement(
+        context,
+        plan,
+        replacement == null ? null : replacement.id(),
+        listing.through(),
+        activeIds.isEmpty() ? List.of(last.id()) : activeIds);
+  }
+
+  private static @Nullable ClosureVersion findLastVersion(
+      PlanId id, Map<PlanId, ClosureVersion> versionById) {
+    ClosureVersion last = versionById.get(id);
+    while (last != null
+        && last.replacement() instanceof Replacement next
+        && versionById.containsKey(next.id())) {
+      last = versionById.get(next.id());
+    }
+    return last;
+  }
+
+  /**
+   * Yields {@code targets}, unless the plan {@code nextId} continues the closure {@code plan} with
+   * other cells or labels, as a sync of zones does.
+   */
+  private CompletableFuture<List<PlanId>> followReplacement(
+      RequestContext context,
+      Plan plan,
+      @Nullable PlanId nextId,
+      long through,
+      List<PlanId> targets) {
+    if (nextId == null || !Closures.hasOnlyFreezes(plan)) {
+      return CompletableFuture.completedFuture(targets);
+    }
+    return replica
+        .readDecidedPlans(context, List.of(nextId), ReadBound.ofSession(through))
+        .thenComposeAsync(
+            planById ->
+                planById.get(nextId) instanceof DecidedPlan decided
+                        && decided.plan().decodePlan() instanceof Plan next
+                        && next.operator().equals(plan.operator())
+                        && Closures.hasOnlyFreezes(next)
+                    ? getClosure(context, nextId).thenApply(ClosureAnswer::plans)
+                    : CompletableFuture.completedFuture(targets),
+            workers);
   }
 }

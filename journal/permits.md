@@ -40,4 +40,4 @@ The Python client could not mark a flight as `resent` after a salvage; it now ha
 
 - A closure's id is a hash of its content. An operator who knows the other fields can test a guess of the whole list.
 - An emergency could [prolong its exit](bug-emergency-prolongs-exit.md) until 0.5.0.
-- A zone that its publisher renames is a new zone without permits.
+- A zone that its publisher renames and reshapes at once [loses its exemptions](zone-identity.md#limits).

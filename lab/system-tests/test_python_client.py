@@ -1,5 +1,6 @@
 """The Python package, installed as the manual says, against real nodes."""
 
+import json
 import signal
 import subprocess
 import sys
@@ -196,3 +197,27 @@ def test_malformed_endpoint_or_token_is_no_unknown_outcome(skyway, endpoint, tok
 def test_token_is_never_sent_without_tls(skyway):
     with pytest.raises(ValueError, match="https://"):
         skyway.SkywayClient(["http://127.0.0.1:1"], token="secret")
+
+
+def test_sync_keeps_its_as_of_in_a_resend_and_omits_it_for_a_node_that_refuses_it(skyway):
+    requests = []
+    refusal = {"error": {"code": "invalid_request", "message": "as_of is an unknown field"}}
+    responses = [(503, {}), (400, refusal), (200, {"zone_count": 0, "changes": [], "warnings": []})]
+
+    class SyncHandler(QuietHandler):
+        def do_GET(self):
+            self.send_json(200, {"voting": True, "service_time": f"2027-01-06T18:00:0{len(requests)}Z"})
+
+        def do_POST(self):
+            requests.append(json.loads(self.rfile.read(int(self.headers["Content-Length"]))))
+            self.send_json(*responses[len(requests) - 1])
+
+        def send_json(self, status, answer):
+            self.send_response(status)
+            self.end_headers()
+            self.wfile.write(json.dumps(answer or {"error": {"code": "unavailable", "message": ""}}).encode())
+
+    with run_http_server(SyncHandler) as url, skyway.SkywayClient([url]) as client:
+        client.sync_zones({"operator": "city", "source": "national", "zones": {}})
+
+    assert [request.get("as_of") for request in requests] == ["2027-01-06T18:00:00+00:00"] * 2 + [None]

@@ -104,8 +104,19 @@ class SkywayClient:
         return answer
 
     def sync_zones(self, request: schema.ZoneSyncRequest) -> schema.ZoneSyncAnswer:
-        """Makes a source's closures equal to a file's zones, unless the answer has a `defect`."""
-        answer: schema.ZoneSyncAnswer = self._send_request("/v1/zones/sync", {}, request, not request.get("dry_run"))
+        """Makes a source's closures equal to a file's zones, unless the answer has a `defect`.
+
+        The sync undoes no change that is later than `as_of`, which defaults to the time of this call.
+        """
+        is_write = not request.get("dry_run")
+        dated_request = request if "as_of" in request else {**request, "as_of": self.read_service_time().isoformat()}
+        try:
+            answer: schema.ZoneSyncAnswer = self._send_request("/v1/zones/sync", {}, dated_request, is_write)
+        except SkywayError as error:
+            # A node of release 0.4.0 refuses the field.
+            if "as_of" in request or error.code != "invalid_request" or "as_of" not in str(error):
+                raise
+            answer = self._send_request("/v1/zones/sync", {}, request, is_write)
         self.advance_session(answer.get("session", ""))
         return answer
 

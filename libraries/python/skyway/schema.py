@@ -378,6 +378,7 @@ class ZoneSyncRequest(TypedDict):
     ground_elevation_m: NotRequired[float]
     ground_variation_m: NotRequired[float]
     ignore_attributes: NotRequired[list[str]]
+    as_of: NotRequired[str]
 
 
 class ZoneSyncAnswerChangesItem(TypedDict):

@@ -305,9 +305,11 @@ paths:
       operationId: closeArea
       summary: Files a plan with one freeze, or extends the equal one of an earlier request.
       description: >-
-        A request extends an active freeze with the same operator, reference, cells, layers, permits and reason, if its
-        window overlaps that one and neither starts nor ends a minute or more earlier. After a reopening that is later
-        than as_of, it saves nothing. If its session covers that reopening, the reopening must be 2 s later.
+        A request extends an active freeze with the same operator, reference, cells, layers and reason, if its window
+        overlaps that one, and its permits are those of any version of the freeze. The current permits and a later end
+        stay. A freeze that starts a minute or more after both the request and the present is another closure. After a
+        reopening that is later than as_of, the request saves nothing. If its session covers that reopening, the
+        reopening must be 2 s later. A change of permits is no reopening.
       parameters:
         - $ref: "#/components/parameters/Resent"
         - {name: as_of, in: query, description: "The cluster's time when the request was first sent. Default: now.", schema: {type: string, format: date-time}}
@@ -1241,6 +1243,12 @@ components:
         ground_elevation_m: {type: number}
         ground_variation_m: {type: number}
         ignore_attributes: {type: array, items: {type: string}}
+        as_of:
+          type: string
+          format: date-time
+          description: >-
+            The cluster's time when the request was first sent; keep it in a resend. If a later plan contradicts the
+            file, that plan stays, nothing is reopened, and the answer has a defect. Default: now.
     ZoneSyncAnswer:
       type: object
       required: [zone_count, changes, warnings]

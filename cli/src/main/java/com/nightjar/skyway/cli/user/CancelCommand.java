@@ -76,7 +76,7 @@ public final class CancelCommand implements Callable<Integer> {
     }
     return Plan.ofCancellation(
         Objects.requireNonNullElse(connection.findTokenSubject(), first.operator()),
-        References.appendSuffix(first.reference(), " (cancellation)"),
+        References.appendCancellationSuffix(first.reference()),
         targets.stream().map(PlanAnswer::id).toList());
   }
 

@@ -4,10 +4,12 @@ import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.ListingAnswer;
 import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.api.PlanStatus;
+import com.nightjar.skyway.api.ZoneSync;
 import com.nightjar.skyway.cli.ConnectionOptions;
 import com.nightjar.skyway.cli.UsageException;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.Closures;
+import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.References;
@@ -15,7 +17,9 @@ import com.nightjar.skyway.model.RequestException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -100,7 +104,10 @@ final class PlanSelector {
     return plans.stream().map(plan -> client.readPlan(plan.id())).toList();
   }
 
-  /** Returns the stated ids, or the active closures with the reference and their parts. */
+  /**
+   * Returns the stated ids, or the active closures with the reference and their parts. Between two
+   * activations of a zone, those are its last ones.
+   */
   List<PlanId> listClosureIds(SkywayClient client, ConnectionOptions connection) {
     List<PlanId> closureIds = new ArrayList<>(parseIds());
     if (reference == null) {
@@ -108,20 +115,32 @@ final class PlanSelector {
     }
     String owner = getOwner(connection);
     long nowNanos = Instant.EPOCH.until(client.readServiceTime()).toNanos();
+    Map<String, PlanId> endedIdByReference = new LinkedHashMap<>();
     String after = null;
     do {
       ListingAnswer page = client.listUnreplacedPlans(owner, reference, after);
-      page.plans().stream()
-          .filter(listed ->
-              reference.equals(listed.reference())
-                  || reference.equals(References.removePartNumber(listed.reference())))
-          .filter(listed ->
-              Closures.listClosures(Objects.requireNonNull(listed.plan())).stream()
-                  .anyMatch(closure ->
-                      client.getAirspace().alignWindow(closure.window()).endNanos() > nowNanos))
-          .forEach(listed -> closureIds.add(listed.id()));
+      for (ListedPlan listed : page.plans()) {
+        if (!reference.equals(listed.reference())
+            && !reference.equals(References.removePartNumber(listed.reference()))) {
+          continue;
+        }
+        List<Constraint.CellConstraint> closures =
+            Closures.listClosures(Objects.requireNonNull(listed.plan()));
+        if (closures.stream()
+            .anyMatch(closure ->
+                client.getAirspace().alignWindow(closure.window()).endNanos() > nowNanos)) {
+          closureIds.add(listed.id());
+        } else if (closures.isEmpty()) {
+          endedIdByReference.clear();
+        } else {
+          endedIdByReference.put(listed.reference(), listed.id());
+        }
+      }
       after = page.nextAfter();
     } while (after != null);
+    if (closureIds.isEmpty() && reference.startsWith(ZoneSync.REFERENCE_PREFIX)) {
+      closureIds.addAll(endedIdByReference.values());
+    }
     if (closureIds.isEmpty()) {
       throw new RequestException(
           ErrorCode.NOT_FOUND,

@@ -6,10 +6,11 @@ import com.nightjar.skyway.api.ZoneSyncAnswer;
 import com.nightjar.skyway.cli.ConnectionOptions;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.importer.ZoneImporter;
-import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PublishedZone;
 import com.nightjar.skyway.model.RequestException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
@@ -27,7 +28,7 @@ import picocli.CommandLine.Parameters;
     exitCodeListHeading = "Exit codes:%n",
     exitCodeList = {
       "0:the closures equal the zones",
-      "1:failed, or a file or zone is invalid and nothing was reopened",
+      "1:failed, or a file or zone is invalid or a later sync has changed one, and nothing was reopened",
       "4:a plan is pending or unknown; repeat the command"
     })
 final class ZoneSyncCommand implements Callable<Integer> {
@@ -68,11 +69,11 @@ final class ZoneSyncCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     try (SkywayClient client = connection.openClient()) {
+      Instant asOf = client.readServiceTime();
       ZoneImporter importer =
-          new ZoneImporter(
-              client.getAirspace(), zoneOptions.createOptions(), client.readServiceTime());
-      List<Plan> zones = importZones(importer);
-      ZoneSync sync = client.prepareZoneSync(operator, source, zones);
+          new ZoneImporter(client.getAirspace(), zoneOptions.createOptions(), asOf);
+      ZoneSync sync = client.prepareZoneSync(operator, source, importZones(importer), asOf);
+      sync.listWarnings().forEach(output::printWarning);
       String defect = sync.findDefect(importer.countZoneErrors(), maxCancellationCount);
       if (isDryRun) {
         sync.listChanges().forEach(change -> printChange(change, null));
@@ -82,7 +83,7 @@ final class ZoneSyncCommand implements Callable<Integer> {
         sync.closeZones(this::printChange);
       }
       output.printWarning(
-          "%d zone(s), %d difference(s)".formatted(zones.size(), sync.listChanges().size()));
+          "%d zone(s), %d difference(s)".formatted(sync.getZoneCount(), sync.listChanges().size()));
       if (defect != null) {
         throw RequestException.createInvalid("nothing is reopened, because %s", defect);
       }
@@ -90,12 +91,12 @@ final class ZoneSyncCommand implements Callable<Integer> {
     }
   }
 
-  private List<Plan> importZones(ZoneImporter importer) {
+  private List<PublishedZone> importZones(ZoneImporter importer) {
     for (Path file : files) {
       importer.readFile(file.toString(), () -> InputFiles.openFile(file));
     }
     try {
-      return importer.createPlans(operator, /* allowsNoZones= */ maxCancellationCount != null);
+      return importer.createZones(operator, /* allowsNoZones= */ maxCancellationCount != null);
     } finally {
       importer.listWarnings().forEach(output::printWarning);
     }

@@ -20,6 +20,7 @@ import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanParts;
+import com.nightjar.skyway.model.PublishedZone;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Reservation;
 import java.io.ByteArrayInputStream;
@@ -72,13 +73,15 @@ class ZoneSyncClusterTest extends AbstractFlightClusterTest {
         .containsExactly("zones/other/c");
   }
 
-  /** Two zones exchange their areas, and a third is renamed. That takes 6 plans. */
+  /** Two zones exchange their areas, and a third is renamed. All grow, so that takes 6 plans. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3, 4, 5})
   void interruptedRunOpensNothingAndIsCompletedByTheNext(int savedCount) throws IOException {
     String operator = "interrupted-" + savedCount;
     runSync(operator, formatFile(formatZone("a", 0), formatZone("b", 1), formatZone("c", 2)));
-    String file = formatFile(formatZone("a", 1), formatZone("b", 0), formatZone("d", 2));
+    String file =
+        formatFile(formatZone("a", 1), formatZone("b", 0), formatZone("d", 2))
+            .replace(".01", ".02");
     AtomicInteger submissionCount = new AtomicInteger();
 
     CommandResult result =
@@ -138,7 +141,7 @@ class ZoneSyncClusterTest extends AbstractFlightClusterTest {
       String operator, String first, String second, int readCount, int applyCount)
       throws IOException {
     SkywayClient client = clients.getClient(operator);
-    List<Plan> secondZones =
+    List<PublishedZone> secondZones =
         importZones(client, operator, formatZones(second), client.readServiceTime());
     AtomicReference<ZoneSync> secondRun = new AtomicReference<>();
     AtomicInteger stepCount = new AtomicInteger();
@@ -147,7 +150,8 @@ class ZoneSyncClusterTest extends AbstractFlightClusterTest {
         () -> {
           int step = stepCount.getAndIncrement();
           if (step == readCount) {
-            secondRun.set(client.prepareZoneSync(operator, "ch", secondZones));
+            secondRun.set(
+                client.prepareZoneSync(operator, "ch", secondZones, client.readServiceTime()));
           }
           if (step == applyCount) {
             RequestException _ =
@@ -293,8 +297,10 @@ class ZoneSyncClusterTest extends AbstractFlightClusterTest {
     List<ZoneSync.Change> saved = new ArrayList<>();
 
     for (Instant time : List.of(now.minusSeconds(600), now.minusSeconds(480), now)) {
-      List<Plan> zones = importZones(client, "earlier", file, time);
-      client.prepareZoneSync("earlier", "ch", zones).applyChanges((change, _) -> saved.add(change));
+      List<PublishedZone> zones = importZones(client, "earlier", file, time);
+      client
+          .prepareZoneSync("earlier", "ch", zones, client.readServiceTime())
+          .applyChanges((change, _) -> saved.add(change));
     }
 
     assertThat(saved).hasSize(2);
@@ -400,14 +406,14 @@ class ZoneSyncClusterTest extends AbstractFlightClusterTest {
         .toList();
   }
 
-  private static List<Plan> importZones(
+  private static List<PublishedZone> importZones(
       SkywayClient client, String operator, String file, Instant time) {
     ZoneImporter importer =
         new ZoneImporter(
             client.getAirspace(), ImportOptions.createForZones(null, null, Set.of()), time);
     importer.readFile(
         "zones", () -> new ByteArrayInputStream(file.getBytes(StandardCharsets.UTF_8)));
-    return importer.createPlans(operator, /* allowsNoZones= */ false);
+    return importer.createZones(operator, /* allowsNoZones= */ false);
   }
 
   /** Each word of {@code zones} is a name of one letter and an index. */

@@ -4,7 +4,12 @@ import java.util.regex.Pattern;
 
 /** Derives references that stay within their length limit. */
 public final class References {
-  private static final Pattern PART_NUMBER = Pattern.compile(" \\(\\d+/\\d+\\)$");
+  /** A reference of this length keeps all its text when it gets a part number. */
+  public static final int MAX_UNNUMBERED_LENGTH =
+      PlanValidator.MAX_LABEL_LENGTH - " (9999/9999)".length();
+
+  private static final Pattern PART_NUMBER = Pattern.compile(" \\((\\d+)/(\\d+)\\)$");
+  private static final String CANCELLATION_SUFFIX = " (cancellation)";
 
   private References() {}
 
@@ -16,6 +21,21 @@ public final class References {
   /** Inverts {@link #appendPartNumber}. */
   public static String removePartNumber(String reference) {
     return PART_NUMBER.matcher(reference).replaceFirst("");
+  }
+
+  /** Returns a publisher's {@code name} in a form that is no other closure's part. */
+  public static String escapePartNumber(String name) {
+    return PART_NUMBER.matcher(name).replaceFirst(" ($1 of $2)");
+  }
+
+  public static String appendCancellationSuffix(String reference) {
+    return appendSuffix(reference, CANCELLATION_SUFFIX);
+  }
+
+  public static String removeCancellationSuffix(String reference) {
+    return reference.endsWith(CANCELLATION_SUFFIX)
+        ? reference.substring(0, reference.length() - CANCELLATION_SUFFIX.length())
+        : reference;
   }
 
   /** Appends {@code suffix}, and cuts {@code name} so that the result is a valid reference. */

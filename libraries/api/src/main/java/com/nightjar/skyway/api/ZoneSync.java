@@ -1,7 +1,7 @@
 package com.nightjar.skyway.api;
 
 import com.nightjar.skyway.model.Airspace;
-import com.nightjar.skyway.model.Amendments;
+import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Closures;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.ErrorCode;
@@ -9,25 +9,29 @@ import com.nightjar.skyway.model.Permits;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanParts;
+import com.nightjar.skyway.model.PlanSize;
 import com.nightjar.skyway.model.PlanValidator;
-import com.nightjar.skyway.model.References;
+import com.nightjar.skyway.model.PublishedZone;
 import com.nightjar.skyway.model.RequestException;
-import com.nightjar.skyway.model.Window;
-import java.time.Duration;
+import com.nightjar.skyway.model.RequestTime;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.HashMap;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -35,21 +39,24 @@ import org.jspecify.annotations.Nullable;
 /**
  * Makes the active closures of one source equal to a list of zones. A closure belongs to the source
  * by the prefix of its reference, so the cluster holds all state, and a run can be repeated. A zone
- * keeps its {@link Permits}.
+ * keeps the {@link Permits} of the closures that {@link ZoneMatcher} finds for it.
  *
  * <p>Airspace that is closed both before and after a run is never open during it, and concurrent
  * runs never open what all their lists close. A run removes a closure only after each zone that
  * shares a cell with it has a closure at a higher position. So no run removes the newest closure of
- * such airspace. Every failure is a {@link RequestException}.
+ * such airspace. Nor does it undo {@link LaterChanges}. Every failure is a {@link
+ * RequestException}.
  */
 public final class ZoneSync {
+  public static final String REFERENCE_PREFIX = "zones/";
+
   private static final Pattern SOURCE_NAME = Pattern.compile("[A-Za-z0-9._-]{1,32}");
   private static final int CONCURRENCY = 64;
-
-  /** An import states a schedule by its occurrences in its last week. */
-  private static final Duration OCCURRENCE_HORIZON = Duration.ofDays(8);
-
+  private static final int MAX_READ_COUNT = 3;
   private static final int MIN_CANCELLATION_LIMIT = 10;
+
+  /** So many cells fit in a request. */
+  private static final int MAX_UNION_CELL_COUNT = 50_000;
 
   /** The calls that a run makes, from several threads. */
   public interface Service {
@@ -62,6 +69,8 @@ public final class ZoneSync {
      */
     ListingAnswer listUnreplacedPlans(
         String operator, String referencePrefix, @Nullable String after);
+
+    PlanAnswer readPlan(PlanId id);
 
     /** Returns null if an equal plan was admitted earlier and has been replaced. */
     @Nullable SubmitAnswer submitUnlessReplaced(Plan plan);
@@ -80,88 +89,102 @@ public final class ZoneSync {
   public record Change(Action action, Plan plan) {}
 
   /**
-   * A reference of the source, with its active closures.
-   *
-   * @param plan the freezes of the zone, of which a removed zone has none
-   * @param equal the closures with the effect of {@code plan}
-   * @param outdated the other closures
-   */
-  private record Zone(Plan plan, List<ListedPlan> equal, List<ListedPlan> outdated) {
-    boolean isRemoved() {
-      return plan.constraints().isEmpty();
-    }
-
-    Change createChange(Action action, Stream<PlanId> targets) {
-      return new Change(action, plan.withEffects(List.of(), plan.constraints(), targets.toList()));
-    }
-  }
-
-  /**
    * The outdated closures of one cell.
    *
    * @param position the highest of theirs
-   * @param reference that of all, or empty if they have several
+   * @param part the owner of all, or null if they have several
    */
-  private record Removal(String position, String reference) {
+  private record Removal(String position, @Nullable ZonePart part) {
+    @SuppressWarnings("ReferenceEquality") // A part has one instance.
+    boolean belongsTo(@Nullable ZonePart other) {
+      return part == other;
+    }
+
     Removal mergeRemovals(Removal other) {
       return new Removal(
           position.compareTo(other.position) > 0 ? position : other.position,
-          reference.equals(other.reference) ? reference : "");
+          belongsTo(other.part) ? part : null);
+    }
+  }
+
+  /** Another client has replaced a closure since the read. */
+  private static final class LostRaceException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    final String reference;
+
+    LostRaceException(String reference) {
+      this.reference = reference;
     }
   }
 
   private final Service service;
+  private final Supplier<ZoneSync> readAgain;
+  private final FreezeComparison comparison;
+  private final LaterChanges laterChanges;
   private final int zoneCount;
-  private final Airspace airspace;
-  private final long startSlot;
-  private final Map<String, List<ListedPlan>> activeByReference = new LinkedHashMap<>();
-  private final Map<String, Permits> permitsByZone = new HashMap<>();
-  private final List<Zone> sourceZones = new ArrayList<>();
+  private final long missingCount;
+  private final List<ZonePart> parts = new ArrayList<>();
+  private final Set<ZonePart> supersededParts = Collections.newSetFromMap(new IdentityHashMap<>());
+  private final Set<PlanId> storedIds = new HashSet<>();
+  private final List<String> warnings = new ArrayList<>();
   private final Long2ObjectHashMap<Removal> removalByCell = new Long2ObjectHashMap<>();
 
   /**
-   * Reads the source's closures and compares them with {@code zones}. Nothing is saved.
-   *
-   * @param zones plans with only freezes, whose references identify them
+   * Reads the source's closures and compares them with {@code publishedZones}. Nothing is saved.
    */
-  public ZoneSync(Service service, String operator, String source, List<Plan> zones) {
+  public ZoneSync(
+      Service service,
+      String operator,
+      String source,
+      List<PublishedZone> publishedZones,
+      RequestTime requestTime) {
     if (!SOURCE_NAME.matcher(source).matches()) {
       throw RequestException.createInvalid(
           "source is \"%.80s\", expected 1 to 32 letters, digits, dots, hyphens or underscores",
           source);
     }
     this.service = service;
-    zoneCount = zones.size();
-    airspace = service.getAirspace();
-    startSlot = airspace.getStartSlot(service.readServiceTime().getEpochSecond());
-    String prefix = "zones/" + source + "/";
-    readActiveClosures(operator, prefix);
-    Set<String> references = new HashSet<>();
-    for (Plan zone : zones) {
-      if (!isClosure(zone) || !streamPermits(zone).allMatch(Permits::isDefault)) {
-        throw RequestException.createInvalid(
-            "\"%s\" is not a zone, expected only freezes without permits", zone.reference());
-      }
-      String reference = createReference(prefix, zone.reference());
-      for (int number = 2; !references.add(reference); number++) {
-        reference = createReference(prefix, "#" + number + " " + zone.reference());
-      }
-      Permits permits = findPermits(reference);
-      Plan plan =
-          Plan.ofConstraints(
-              operator, reference, Closures.editPermits(zone.constraints(), _ -> permits));
-      PlanValidator.validatePlan(plan, airspace);
-      addZone(plan);
+    readAgain = () -> new ZoneSync(service, operator, source, publishedZones, requestTime);
+    comparison = new FreezeComparison(service.getAirspace(), service.readServiceTime());
+    laterChanges = new LaterChanges(service, requestTime, comparison);
+    String prefix = REFERENCE_PREFIX + source + "/";
+    List<SourceZone> zones = SourceZone.createZones(operator, prefix, publishedZones, comparison);
+    zoneCount = publishedZones.stream().mapToInt(zone -> zone.plans().size()).sum();
+    SourceHistory history = new SourceHistory(prefix, zones, comparison);
+    String after = null;
+    do {
+      ListingAnswer page = service.listUnreplacedPlans(operator, prefix, after);
+      page.plans().forEach(history::addPlan);
+      after = page.nextAfter();
+    } while (after != null);
+    ZoneMatcher matcher = new ZoneMatcher(zones, history, comparison);
+    zones.forEach(zone -> addZone(zone, matcher, history));
+    Map<String, List<StoredClosure>> removedByReference = new LinkedHashMap<>();
+    for (StoredClosure closure : matcher.listRemovedClosures()) {
+      laterChanges.checkPlan(closure.listed);
+      removedByReference
+          .computeIfAbsent(closure.plan.reference(), _ -> new ArrayList<>())
+          .add(closure);
     }
-    for (String reference : activeByReference.keySet()) {
-      if (!references.contains(reference)) {
-        addZone(Plan.ofConstraints(operator, reference, List.of()));
-      }
-    }
+    removedByReference.forEach(
+        (reference, closures) -> addPart(ZonePart.ofRemoval(operator, reference, closures)));
+    zones.forEach(zone -> zone.parts.forEach(part -> removedByReference.remove(part.reference())));
+    missingCount = removedByReference.size();
+  }
+
+  /** Returns the count of the zones in force. One with several plans counts as that many. */
+  public int getZoneCount() {
+    return zoneCount;
   }
 
   public List<Change> listChanges() {
-    return sourceZones.stream().flatMap(zone -> Stream.ofNullable(findChange(zone))).toList();
+    return parts.stream().flatMap(part -> Stream.ofNullable(findChange(part))).toList();
+  }
+
+  /** Names the zones that are closed without permits that they may have had. */
+  public List<String> listWarnings() {
+    return List.copyOf(warnings);
   }
 
   /**
@@ -172,209 +195,249 @@ public final class ZoneSync {
    * @param maxCancellationCount null for 10, or a quarter of the zones if that is more
    */
   public @Nullable String findDefect(int zoneErrorCount, @Nullable Integer maxCancellationCount) {
+    if (findLaterChange() instanceof String defect) {
+      return defect;
+    }
     if (zoneErrorCount > 0) {
       return "%d zone(s), volume(s), page(s) or file(s) are NOT CLOSED".formatted(zoneErrorCount);
     }
-    long cancellationCount = sourceZones.stream().filter(Zone::isRemoved).count();
     int limit =
         Objects.requireNonNullElse(
             maxCancellationCount, Math.max(MIN_CANCELLATION_LIMIT, zoneCount / 4));
-    return cancellationCount <= limit
+    return missingCount <= limit
         ? null
         : "the files lack %1$d active zone(s); if they are complete, pass --max-cancellations %1$d"
-            .formatted(cancellationCount);
+            .formatted(missingCount);
   }
 
   /** Applies every change. {@code onSaved} gets each plan that is admitted, on this thread. */
   public void applyChanges(BiConsumer<Change, SubmitAnswer> onSaved) {
-    Map<String, PlanId> newIdByReference = new HashMap<>();
-    submitChanges(
-        sourceZones.stream()
-            .filter(this::needsNewerClosure)
-            .map(zone ->
-                zone.createChange(
-                    zone.equal().isEmpty() ? Action.ADD : Action.RENEW, streamIds(zone.equal()))),
-        onSaved.andThen(
-            (change, answer) -> newIdByReference.put(change.plan().reference(), answer.id())));
-    submitChanges(
-        sourceZones.stream()
-            .filter(zone -> !zone.isRemoved() && !zone.outdated().isEmpty())
-            .map(zone ->
-                zone.createChange(
-                    Action.REPLACE,
-                    Stream.concat(
-                        streamIds(zone.outdated()),
-                        newIdByReference.get(zone.plan().reference()) instanceof PlanId id
-                            ? Stream.of(id)
-                            : streamIds(zone.equal())))),
-        onSaved);
-    submitChanges(
-        sourceZones.stream()
-            .filter(Zone::isRemoved)
-            .map(zone -> zone.createChange(Action.CANCEL, streamIds(zone.outdated()))),
-        onSaved);
-  }
-
-  /** Closes the new and changed zones beside the active closures, and so reopens nothing. */
-  public void closeZones(BiConsumer<Change, SubmitAnswer> onSaved) {
-    submitChanges(
-        sourceZones.stream()
-            .filter(zone -> !zone.isRemoved() && zone.equal().isEmpty())
-            .map(zone -> zone.createChange(Action.ADD, Stream.empty())),
-        onSaved);
-  }
-
-  private @Nullable Change findChange(Zone zone) {
-    Stream<PlanId> targets = Stream.concat(streamIds(zone.equal()), streamIds(zone.outdated()));
-    if (!zone.outdated().isEmpty()) {
-      return zone.createChange(zone.isRemoved() ? Action.CANCEL : Action.REPLACE, targets);
+    if (findLaterChange() instanceof String defect) {
+      throw RequestException.createInvalid("%s", defect);
     }
-    return needsNewerClosure(zone)
-        ? zone.createChange(zone.equal().isEmpty() ? Action.ADD : Action.RENEW, targets)
+    repeatAfterLostRace(sync -> {
+      if (sync.laterChanges.getChangedReference() instanceof String reference) {
+        sync.submitAdditions(onSaved);
+        throw createRaceError(reference);
+      }
+      sync.submitAllChanges(onSaved);
+    });
+  }
+
+  /** Closes the new and changed zones in addition to the active closures, and reopens nothing. */
+  public void closeZones(BiConsumer<Change, SubmitAnswer> onSaved) {
+    repeatAfterLostRace(sync -> sync.submitAdditions(onSaved));
+  }
+
+  /** A concurrent change of permits must not leave a zone's new area open. */
+  private void repeatAfterLostRace(Consumer<ZoneSync> submitChanges) {
+    for (int readCount = 1; ; readCount++) {
+      try {
+        submitChanges.accept(readCount == 1 ? this : readAgain.get());
+        return;
+      } catch (LostRaceException error) {
+        if (readCount == MAX_READ_COUNT) {
+          throw createRaceError(error.reference);
+        }
+      }
+    }
+  }
+
+  private static RequestException createRaceError(String reference) {
+    return new RequestException(
+        ErrorCode.UNAVAILABLE,
+        "another client changed \"%s\"; repeat the sync".formatted(reference));
+  }
+
+  private void submitAllChanges(BiConsumer<Change, SubmitAnswer> onSaved) {
+    Map<ZonePart, PlanId> newIdByPart =
+        submitChanges(this::needsNewerClosure, this::createNewerClosure, onSaved);
+    Function<ZonePart, Change> createReplacement =
+        part ->
+            part.createChange(
+                Action.REPLACE,
+                Stream.concat(
+                    ZonePart.streamIds(part.outdated()),
+                    newIdByPart.get(part) instanceof PlanId id
+                        ? Stream.of(id)
+                        : ZonePart.streamIds(part.equal())));
+    submitChanges(
+        part -> !part.isRemoved() && !part.outdated().isEmpty(), createReplacement, onSaved);
+    // A new part gets its permits once the replacements of the other parts have confirmed them.
+    submitChanges(
+        part -> part.hasExemptions() && part.streamClosures().findAny().isEmpty(),
+        createReplacement,
+        onSaved);
+    submitChanges(
+        ZonePart::isRemoved,
+        part -> part.createChange(Action.CANCEL, ZonePart.streamIds(part.outdated())),
+        onSaved);
+  }
+
+  private void submitAdditions(BiConsumer<Change, SubmitAnswer> onSaved) {
+    submitChanges(
+        part ->
+            !part.isRemoved()
+                && !supersededParts.contains(part)
+                && part.streamClosures()
+                    .noneMatch(closure -> comparison.containsFreezes(closure.plan, part.plan())),
+        part -> Objects.requireNonNullElseGet(findUnion(part), part::createAddition),
+        onSaved);
+  }
+
+  private @Nullable String findLaterChange() {
+    return laterChanges.getChangedReference() instanceof String reference
+        ? "\"%s\" was changed after this sync was first sent, and such changes stay; if the files are current, start a new sync"
+            .formatted(reference)
         : null;
   }
 
-  /** Returns whether {@code zone} needs a plan before any outdated closure is removed. */
-  private boolean needsNewerClosure(Zone zone) {
-    if (zone.outdated().isEmpty() && zone.equal().size() != 1) {
-      return true;
+  private void addZone(SourceZone zone, ZoneMatcher matcher, SourceHistory history) {
+    List<StoredClosure> predecessors = matcher.listPredecessors(zone);
+    boolean isSuperseded =
+        predecessors.isEmpty()
+            ? history.findLastCancellation(zone) instanceof ListedPlan cancellation
+                && laterChanges.checkPlan(cancellation)
+            : laterChanges.checkZone(zone, predecessors);
+    List<StoredClosure> candidates =
+        predecessors.isEmpty() ? matcher.listCandidates(zone) : List.of();
+    boolean bindsEmergencies =
+        candidates.stream().anyMatch(closure -> closure.permits.bindsEmergencies());
+    if (!candidates.isEmpty() && !isSuperseded) {
+      warnings.add(
+          "\"%s\" gets no permits%s, because it is uncertain whether it continues %s; check it with skyway permit"
+              .formatted(
+                  zone.reference,
+                  bindsEmergencies ? " and binds emergencies" : "",
+                  candidates.stream()
+                      .map(closure -> '"' + closure.plan.reference() + '"')
+                      .distinct()
+                      .limit(3)
+                      .collect(Collectors.joining(" or "))));
     }
-    // The zone's own replacement is atomic, so only other zones' closures count.
-    String position = zone.equal().isEmpty() ? "" : zone.equal().getLast().position();
-    return !removalByCell.isEmpty()
-        && PlanParts.listCells(zone.plan()).stream()
-            .mapToObj(removalByCell::get)
-            .filter(Objects::nonNull)
-            .anyMatch(other ->
-                other.position().compareTo(position) > 0
-                    && !other.reference().equals(zone.plan().reference()));
+    Permits initialPermits = new Permits(List.of(), bindsEmergencies);
+    for (ZonePart part : ZonePart.createParts(zone, predecessors, initialPermits, comparison)) {
+      if (!part.isRemoved()) {
+        PlanValidator.validatePlan(part.plan(), service.getAirspace());
+      }
+      if (isSuperseded) {
+        supersededParts.add(part);
+      }
+      addPart(part);
+    }
   }
 
-  private void readActiveClosures(String operator, String prefix) {
-    String after = null;
-    do {
-      ListingAnswer page = service.listUnreplacedPlans(operator, prefix, after);
-      for (ListedPlan listed : page.plans()) {
-        Plan plan = Objects.requireNonNull(listed.plan());
-        if (plan.reference().startsWith(prefix)
-            && isClosure(plan)
-            && !clipFreezes(plan, startSlot).isEmpty()) {
-          activeByReference.computeIfAbsent(plan.reference(), _ -> new ArrayList<>()).add(listed);
-          streamPermits(plan)
-              .forEach(permits ->
-                  permitsByZone.merge(
-                      References.removePartNumber(plan.reference()),
-                      permits,
-                      Permits::intersectPermits));
-        }
-      }
-      after = page.nextAfter();
-    } while (after != null);
+  private void addPart(ZonePart part) {
+    parts.add(part);
+    part.streamClosures().forEach(closure -> storedIds.add(closure.listed.id()));
+    for (StoredClosure closure : part.outdated()) {
+      Removal removal = new Removal(closure.listed.position(), part);
+      closure.listCells().stream()
+          .forEach(cell -> removalByCell.merge(cell, removal, Removal::mergeRemovals));
+    }
+  }
+
+  private @Nullable Change findChange(ZonePart part) {
+    Stream<PlanId> targets = part.streamClosures().map(closure -> closure.listed.id());
+    if (!part.outdated().isEmpty()) {
+      return part.createChange(part.isRemoved() ? Action.CANCEL : Action.REPLACE, targets);
+    }
+    return needsNewerClosure(part)
+        ? part.createChange(createNewerClosure(part).action(), targets)
+        : null;
+  }
+
+  private Change createNewerClosure(ZonePart part) {
+    return part.equal().isEmpty()
+        ? part.createAddition()
+        : part.createChange(
+            isRenamed(part) ? Action.REPLACE : Action.RENEW, ZonePart.streamIds(part.equal()));
+  }
+
+  private static boolean isRenamed(ZonePart part) {
+    return part.equal().stream()
+        .anyMatch(closure -> !closure.plan.reference().equals(part.plan().reference()));
+  }
+
+  /** Returns whether {@code part} needs a plan before any outdated closure is removed. */
+  private boolean needsNewerClosure(ZonePart part) {
+    if (part.outdated().isEmpty() && (part.equal().size() != 1 || isRenamed(part))) {
+      return true;
+    }
+    // The part's own replacement is atomic, so only other parts' closures count.
+    String position = part.equal().isEmpty() ? "" : part.equal().getLast().listed.position();
+    return !removalByCell.isEmpty()
+        && PlanParts.listCells(part.plan()).stream()
+            .mapToObj(removalByCell::get)
+            .filter(Objects::nonNull)
+            .anyMatch(other -> other.position().compareTo(position) > 0 && !other.belongsTo(part));
   }
 
   /**
-   * Returns what all closures of a zone permit. A new part of a large zone follows the other parts.
+   * An addition would suspend the zone's permits until the files are complete. Incomplete files
+   * prove no name unique, so a zone that has moved gets no union.
    */
-  private Permits findPermits(String reference) {
-    return activeByReference.getOrDefault(reference, List.of()).stream()
-        .flatMap(listed -> streamPermits(Objects.requireNonNull(listed.plan())))
-        .reduce(Permits::intersectPermits)
-        .orElseGet(
-            () -> permitsByZone.getOrDefault(References.removePartNumber(reference), Permits.NONE));
-  }
-
-  private static Stream<Permits> streamPermits(Plan plan) {
-    return plan.constraints().stream().map(Closures::getPermits);
-  }
-
-  private void addZone(Plan plan) {
-    Zone zone = new Zone(plan, new ArrayList<>(), new ArrayList<>());
-    for (ListedPlan listed : activeByReference.getOrDefault(plan.reference(), List.of())) {
-      Plan closure = Objects.requireNonNull(listed.plan());
-      if (!zone.isRemoved() && hasSameEffect(plan, closure)) {
-        zone.equal().add(listed);
-      } else {
-        zone.outdated().add(listed);
-        Removal removal = new Removal(listed.position(), listed.reference());
-        PlanParts.listCells(closure).stream()
-            .forEach(cell -> removalByCell.merge(cell, removal, Removal::mergeRemovals));
-      }
+  private @Nullable Change findUnion(ZonePart part) {
+    if (!part.hasExemptions()
+        || part.outdated().isEmpty()
+        || !part.outdated().stream()
+            .allMatch(
+                closure -> closure.listCells().overlapsCells(PlanParts.listCells(part.plan())))) {
+      return null;
     }
-    sourceZones.add(zone);
+    Change union = part.createUnion(comparison);
+    List<CellSet> areas =
+        Closures.listClosures(union.plan()).stream().map(Constraint.CellConstraint::cells).toList();
+    return areas.size() <= PlanValidator.MAX_CONSTRAINT_COUNT
+            && areas.stream().mapToInt(CellSet::size).sum() <= MAX_UNION_CELL_COUNT
+            && areas.stream().mapToInt(PlanSize::countTiles).sum() <= PlanSize.MAX_INDEX_ENTRY_COUNT
+        ? union
+        : null;
   }
 
-  private boolean hasSameEffect(Plan first, Plan second) {
-    long endSlot = startSlot + airspace.getStartSlot(OCCURRENCE_HORIZON.toSeconds());
-    return clipFreezes(first, startSlot).equals(clipFreezes(second, startSlot))
-        || (clipFreezes(first, endSlot).equals(clipFreezes(second, endSlot))
-            && listClosedSlots(first, endSlot).equals(listClosedSlots(second, endSlot)));
-  }
-
-  private Set<Constraint> clipFreezes(Plan plan, long slot) {
-    return Set.copyOf(
-        Amendments.clipConstraints(plan.constraints(), airspace.getSlotStartNanos(slot)));
-  }
-
-  /** Returns the slots from now to {@code endSlot}, for each freeze without its times. */
-  private Map<Constraint, BitSet> listClosedSlots(Plan plan, long endSlot) {
-    Map<Constraint, BitSet> slotsByFreeze = new HashMap<>();
-    for (Constraint freeze : plan.constraints()) {
-      BitSet slots =
-          slotsByFreeze.computeIfAbsent(
-              freeze.withTerms(
-                  new Constraint.Terms(new Window(0, 1), null, freeze.terms().reason())),
-              _ -> new BitSet());
-      LongStream.range(startSlot, endSlot)
-          .filter(slot -> freeze.coversSlot(slot, airspace))
-          .forEach(slot -> slots.set((int) (slot - startSlot)));
-    }
-    slotsByFreeze.values().removeIf(BitSet::isEmpty);
-    return slotsByFreeze;
-  }
-
-  private void submitChanges(Stream<Change> selected, BiConsumer<Change, SubmitAnswer> onSaved) {
-    selected
+  /** Returns the id of the plan of each selected part. */
+  private Map<ZonePart, PlanId> submitChanges(
+      Predicate<ZonePart> isSelected,
+      Function<ZonePart, Change> createChange,
+      BiConsumer<Change, SubmitAnswer> onSaved) {
+    record Saved(ZonePart part, Change change, SubmitAnswer answer) {}
+    Map<ZonePart, PlanId> idByPart = new IdentityHashMap<>();
+    List<String> excludedReferences = new ArrayList<>();
+    parts.stream()
+        .filter(isSelected)
         .gather(
             Gatherers.mapConcurrent(
-                CONCURRENCY, change -> Map.entry(change, submitPlan(change.plan()))))
-        .forEachOrdered(saved -> onSaved.accept(saved.getKey(), saved.getValue()));
+                CONCURRENCY,
+                part -> {
+                  Change change = createChange.apply(part);
+                  return new Saved(part, change, submitPlan(change.plan()));
+                }))
+        .forEachOrdered(saved -> {
+          if (saved.answer().status() == PlanStatus.ADMITTED) {
+            idByPart.put(saved.part(), saved.answer().id());
+            onSaved.accept(saved.change(), saved.answer());
+          } else {
+            excludedReferences.add(saved.change().plan().reference());
+          }
+        });
+    if (!excludedReferences.isEmpty()) {
+      throw new LostRaceException(excludedReferences.getFirst());
+    }
+    return idByPart;
   }
 
   private SubmitAnswer submitPlan(Plan plan) {
     SubmitAnswer answer = null;
-    // If an earlier run has cancelled an equal plan, the zone needs another id.
-    for (int retryCount = 0; answer == null; retryCount++) {
+    // If an earlier run has filed an equal plan, the zone needs another id and a new position.
+    for (int retryCount = 0; answer == null || storedIds.contains(answer.id()); retryCount++) {
       answer =
           service.submitUnlessReplaced(plan.withOptions(plan.options().withRetryCount(retryCount)));
     }
-    if (answer.status() == PlanStatus.ADMITTED) {
-      return answer;
+    if (answer.status() == PlanStatus.PENDING) {
+      throw new RequestException(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "\"%s\" is pending; repeat the sync".formatted(plan.reference()));
     }
-    throw answer.status() == PlanStatus.PENDING
-        ? new RequestException(
-            ErrorCode.OUTCOME_UNKNOWN,
-            "\"%s\" is pending; repeat the sync".formatted(plan.reference()))
-        : new RequestException(
-            ErrorCode.UNAVAILABLE,
-            "another client changed \"%s\"; repeat the sync".formatted(plan.reference()));
-  }
-
-  private static Stream<PlanId> streamIds(List<ListedPlan> closures) {
-    return closures.stream().map(ListedPlan::id);
-  }
-
-  private static boolean isClosure(Plan plan) {
-    return plan.reservations().isEmpty()
-        && !plan.isContingency()
-        && !plan.constraints().isEmpty()
-        && plan.constraints().stream().allMatch(Constraint.Freeze.class::isInstance);
-  }
-
-  /** A checksum keeps identifiers apart that differ only beyond the limit of a reference. */
-  private static String createReference(String prefix, String identifier) {
-    String reference = prefix + identifier;
-    return References.appendSuffix(reference, "").equals(reference)
-        ? reference
-        : References.appendSuffix(reference, " %08x".formatted(identifier.hashCode()));
+    return answer;
   }
 }

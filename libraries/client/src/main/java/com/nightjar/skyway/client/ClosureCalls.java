@@ -16,7 +16,10 @@ import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanParts;
 import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.PublishedZone;
 import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.RequestTime;
 import com.nightjar.skyway.model.Window;
 import java.time.Instant;
 import java.util.List;
@@ -33,6 +36,10 @@ final class ClosureCalls {
     PlanAnswer closure = readActiveVersion(client, id);
     Plan plan = Objects.requireNonNull(closure.plan());
     List<Constraint> remaining = listRemainingConstraints(client, plan);
+    // A zone's next activation takes the permits of its ended closure.
+    if (remaining.isEmpty() && plan.reference().startsWith(ZoneSync.REFERENCE_PREFIX)) {
+      remaining = plan.constraints();
+    }
     if (plan.isFlight() || remaining.stream().noneMatch(Constraint.Freeze.class::isInstance)) {
       throw RequestException.createInvalid(
           "plan %s is no closure, expected a freeze that has not ended and no reservations",
@@ -88,6 +95,18 @@ final class ClosureCalls {
             .toList();
   }
 
+  static ZoneSync prepareZoneSync(
+      SkywayClient client,
+      String operator,
+      String source,
+      List<PublishedZone> zones,
+      Instant asOf) {
+    String token = client.getSession().getToken();
+    long session = token.isEmpty() ? Positions.ORIGIN : Positions.parsePosition("session", token);
+    return new ZoneSync(
+        new SyncService(client), operator, source, zones, RequestTime.of(asOf, session));
+  }
+
   private static PlanAnswer readActiveVersion(SkywayClient client, PlanId id) {
     PlanAnswer answer = client.readPlan(id);
     while (answer.current() instanceof PlanId current && !current.equals(PlanId.REDACTED)) {
@@ -124,6 +143,11 @@ final class ClosureCalls {
     public ListingAnswer listUnreplacedPlans(
         String operator, String referencePrefix, @Nullable String after) {
       return client.listUnreplacedPlans(operator, referencePrefix, after);
+    }
+
+    @Override
+    public PlanAnswer readPlan(PlanId id) {
+      return client.readPlan(id);
     }
 
     @Override

@@ -32,6 +32,7 @@ import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Permits;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PublishedZone;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.model.Window;
@@ -185,9 +186,14 @@ public final class SkywayClient implements AutoCloseable {
     return ClosureCalls.listCoveredFlights(this, closureId);
   }
 
-  /** Compares the closures of {@code source} with {@code zones}. Nothing is saved yet. */
-  public ZoneSync prepareZoneSync(String operator, String source, List<Plan> zones) {
-    return new ZoneSync(new ClosureCalls.SyncService(this), operator, source, zones);
+  /**
+   * Compares the closures of {@code source} with {@code zones}. Nothing is saved yet.
+   *
+   * @param asOf the {@link #readServiceTime} before the zones were read. Later changes stay
+   */
+  public ZoneSync prepareZoneSync(
+      String operator, String source, List<PublishedZone> zones, Instant asOf) {
+    return ClosureCalls.prepareZoneSync(this, operator, source, zones, asOf);
   }
 
   /** Runs any other call, such as {@code () -> client.readPlan(id)}, on a virtual thread. */

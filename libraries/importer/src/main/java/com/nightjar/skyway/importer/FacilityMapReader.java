@@ -48,7 +48,7 @@ final class FacilityMapReader {
       squaresByCeiling.forEach((meters, squares) -> volumes.add(createVolume(meters, squares)));
       zones.add(
           new Feature.Area(
-              airport, AreaRole.CLOSURE, volumes, "above the UAS facility map's ceiling"));
+              airport, AreaRole.CLOSURE, volumes, "above the UAS facility map's ceiling", airport));
     });
     return zones;
   }

@@ -40,15 +40,26 @@ sealed interface Feature {
    * Volumes that are closed or reserved together.
    *
    * @param reason the published reason of a closure, or empty
+   * @param id the publisher's id, or empty
    */
-  record Area(String name, AreaRole role, List<Volume> volumes, String reason) implements Feature {
+  record Area(String name, AreaRole role, List<Volume> volumes, String reason, String id)
+      implements Feature {
+    Area(String name, AreaRole role, List<Volume> volumes, String reason) {
+      this(name, role, volumes, reason, "");
+    }
+
+    Area withId(String newId) {
+      return new Area(name, role, volumes, reason, newId);
+    }
+
     Area withReason(String newReason) {
       return new Area(
           name,
           role,
           volumes,
           References.truncateText(
-              newReason.replaceAll("[\\p{Cc}\\p{Cs}]+", " "), PlanValidator.MAX_REASON_LENGTH));
+              newReason.replaceAll("[\\p{Cc}\\p{Cs}]+", " "), PlanValidator.MAX_REASON_LENGTH),
+          id);
     }
   }
 }

@@ -52,6 +52,11 @@ record GeoJsonFeature(JsonField object, List<JsonField> collections) {
     return getProperties().getField("name").readName(defaultName);
   }
 
+  /** Returns the publisher's id, or an empty string. */
+  String readId() {
+    return object.getField("id").readName(getProperties().getField("id").readName(""));
+  }
+
   /** Returns the objects in which the enclosing collections can have attributes. */
   List<JsonField> listInheritedAttributes() {
     return collections.stream()

@@ -155,7 +155,7 @@ final class GeoJsonReader {
         polygons.isEmpty() && outlines.isEmpty()
             ? Optional.empty()
             : readArea(feature, polygons, outlines);
-    area.ifPresent(features::add);
+    area.ifPresent(found -> features.add(found.withId(feature.readId())));
     if (!points.isEmpty()) {
       readPoints(feature, points, area.map(Feature.Area::volumes).orElse(List.of()));
     }

@@ -80,6 +80,7 @@ final class GeozoneReader {
         .flatMap(zone ->
             readZone(
                 zone,
+                "",
                 periods ->
                     zone.getField("geometry").listOptionalElements().stream()
                         .map(volume -> readEd269Volume(volume, periods))
@@ -101,13 +102,14 @@ final class GeozoneReader {
             .orElse(properties.getFirstField(UNIT_NAMES));
     return readZone(
         properties,
+        feature.readId(),
         periods ->
             readVolumes(
                 feature.getGeometry(), readPropertyLimits(properties, unit), unit, periods));
   }
 
   private Optional<Feature> readZone(
-      JsonField zone, Function<List<Period>, List<Volume>> volumeReader) {
+      JsonField zone, String featureId, Function<List<Period>, List<Volume>> volumeReader) {
     String name = findAttribute(zone, "identifier", "name").readName("zone");
     return context
         .readArea(
@@ -127,7 +129,9 @@ final class GeozoneReader {
               checkOtherAttributes(zone, !periods.isEmpty(), volumes);
               return volumes;
             })
-        .map(area -> area.withReason(readReason(zone)));
+        .map(area ->
+            area.withReason(readReason(zone))
+                .withId(findAttribute(zone, "identifier").readName(featureId)));
   }
 
   /** Returns the zone's message in its first language, or else its reason codes. */

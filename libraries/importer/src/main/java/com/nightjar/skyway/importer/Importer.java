@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +55,7 @@ public final class Importer {
   public List<Plan> importPlans(InputStream input, String operator, @Nullable String reference)
       throws IOException {
     List<Feature> features = FeatureReader.readFeatures(input, context);
-    List<Plan> plans = convertFeatures(features, features, operator, reference);
+    List<Plan> plans = convertFeatures(features, features, operator, reference, (_, _) -> {});
     if (plans.isEmpty()) {
       requireValidZones();
       throw RequestException.createInvalid(
@@ -63,12 +64,16 @@ public final class Importer {
     return plans;
   }
 
-  /** {@code siteFeatures} are all those, of any file, that share the ground elevation. */
+  /**
+   * {@code siteFeatures} are all those, of any file, that share the ground elevation. {@code
+   * onFeature} gets each valid feature with its plans.
+   */
   List<Plan> convertFeatures(
       List<Feature> features,
       List<Feature> siteFeatures,
       String operator,
-      @Nullable String reference) {
+      @Nullable String reference,
+      BiConsumer<Feature, List<Plan>> onFeature) {
     layers.limitGroundToOneSite(siteFeatures);
     List<Plan> plans = new ArrayList<>();
     PlanLabels labels = new PlanLabels(context, reference);
@@ -81,6 +86,7 @@ public final class Importer {
         List<Plan> featurePlans = labels.labelPlans(feature, convertFeature(feature, operator));
         featurePlans.forEach(this::validatePlan);
         plans.addAll(featurePlans);
+        onFeature.accept(feature, featurePlans);
       } catch (RequestException error) {
         // The limits on cells are those of the whole file.
         if (feature.isClosure()

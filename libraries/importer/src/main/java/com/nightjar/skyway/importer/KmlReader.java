@@ -174,18 +174,20 @@ final class KmlReader {
 
   private Optional<Feature.Area> readArea(
       XmlElement placemark, AreaRole role, List<Member> polygons, @Nullable XmlElement time) {
-    return context.readArea(
-        placemark.readName("area"),
-        role,
-        () -> {
-          requireKnownData(placemark);
-          checkAreaAttributes(listAttributes(placemark), Set.of());
-          Period period =
-              time == null || context.isFootprintOnly()
-                  ? Period.PERMANENT
-                  : KmlTimes.readAreaPeriod(time, context);
-          return polygons.stream().map(polygon -> readVolume(polygon, period)).toList();
-        });
+    return context
+        .readArea(
+            placemark.readName("area"),
+            role,
+            () -> {
+              requireKnownData(placemark);
+              checkAreaAttributes(listAttributes(placemark), Set.of());
+              Period period =
+                  time == null || context.isFootprintOnly()
+                      ? Period.PERMANENT
+                      : KmlTimes.readAreaPeriod(time, context);
+              return polygons.stream().map(polygon -> readVolume(polygon, period)).toList();
+            })
+        .map(area -> area.withId(placemark.getAttribute("id").text()));
   }
 
   private static List<Member> listMembers(

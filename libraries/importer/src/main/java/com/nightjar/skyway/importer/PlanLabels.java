@@ -2,6 +2,7 @@ package com.nightjar.skyway.importer;
 
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PublishedZone;
 import com.nightjar.skyway.model.References;
 import com.nightjar.skyway.model.Reservation;
 import java.nio.charset.StandardCharsets;
@@ -23,6 +24,9 @@ final class PlanLabels {
   /** The names that the readers and Google Earth give to a feature without one. */
   private static final Set<String> DEFAULT_NAMES =
       Set.of("mission", "route", "area", "operational intent", "Untitled Path", "Untitled Polygon");
+
+  /** The further ones for a zone. */
+  private static final Set<String> DEFAULT_ZONE_NAMES = Set.of("zone", "constraint");
 
   /** What identifies a plan among those with one stated reference. */
   private record Key(
@@ -62,14 +66,30 @@ final class PlanLabels {
     return plans;
   }
 
+  /** Returns {@code area} with what identifies it in a sync. */
+  static PublishedZone createZone(Feature.Area area, List<Plan> plans) {
+    String name = replaceSurrogates(area.name());
+    String id = replaceSurrogates(area.id()).replaceAll("\\p{Cc}", " ");
+    boolean isDefault = DEFAULT_NAMES.contains(name) || DEFAULT_ZONE_NAMES.contains(name);
+    return new PublishedZone(
+        isDefault && !id.isEmpty() ? id : name, !isDefault && !name.equals(id), id, plans);
+  }
+
+  private static String replaceSurrogates(String text) {
+    return text.replaceAll("\\p{Cs}", "?");
+  }
+
   private static String numberName(String name, int number) {
     return number == 1 ? name : "#" + number + " " + name;
   }
 
   /** An unnamed flight gets a checksum of its geometry, which separates it from other files'. */
   private static String deriveName(Feature feature) {
-    if (feature.isClosure() || !DEFAULT_NAMES.contains(feature.name())) {
-      return feature.name().replaceAll("\\p{Cs}", "?");
+    if (feature.isClosure()) {
+      return References.escapePartNumber(replaceSurrogates(feature.name()));
+    }
+    if (!DEFAULT_NAMES.contains(feature.name())) {
+      return replaceSurrogates(feature.name());
     }
     Stream<String> elements =
         switch (feature) {

@@ -33,7 +33,7 @@ final class TfrReader {
               + id.getChild("noSeqNo").getText().text();
       context
           .readArea(name, AreaRole.CLOSURE, () -> readVolumes(name, notice))
-          .map(area -> area.withReason(notice.getField("txtDescrPurpose").text()))
+          .map(area -> area.withReason(notice.getField("txtDescrPurpose").text()).withId(name))
           .ifPresent(features::add);
     }
     return features;

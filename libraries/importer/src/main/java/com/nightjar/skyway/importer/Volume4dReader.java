@@ -73,13 +73,20 @@ final class Volume4dReader {
   private List<Feature.Area> readNamedLists(JsonField root, List<JsonField> owners) {
     List<Feature.Area> features = new ArrayList<>();
     Set<String> listedPaths = new HashSet<>();
+    Map<String, String> idByPath = new HashMap<>();
+    for (JsonField entity : root.findObjectsWithField(List.of("details"))) {
+      idByPath.put(
+          entity.getField("details").path(),
+          entity.getField("reference").getField("id").readName(""));
+    }
     for (JsonField owner : owners) {
       List<JsonField> volumes =
           VOLUME_LISTS.stream()
               .flatMap(name -> owner.getField(name).listOptionalElements().stream())
               .toList();
       volumes.forEach(volume -> listedPaths.add(volume.path()));
-      readArea(owner, volumes).ifPresent(features::add);
+      readArea(owner, volumes)
+          .ifPresent(area -> features.add(area.withId(idByPath.getOrDefault(owner.path(), ""))));
     }
     for (JsonField volume : findVolumes(root)) {
       if (!listedPaths.contains(volume.path())) {

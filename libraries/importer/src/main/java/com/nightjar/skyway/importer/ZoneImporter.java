@@ -1,7 +1,7 @@
 package com.nightjar.skyway.importer;
 
 import com.nightjar.skyway.model.Airspace;
-import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PublishedZone;
 import com.nightjar.skyway.model.RequestException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -62,24 +62,31 @@ public final class ZoneImporter {
   }
 
   /**
-   * Returns the plans of the valid zones in force. Raises the first error if there is no such plan.
+   * Returns the valid zones. Raises the first error if none is in force.
    *
    * @param allowsNoZones whether the files may all be valid and without a restricted zone
    */
-  public List<Plan> createPlans(String operator, boolean allowsNoZones) {
+  public List<PublishedZone> createZones(String operator, boolean allowsNoZones) {
     List<Feature> allZones = files.stream().flatMap(file -> file.zones().stream()).toList();
-    List<Plan> plans = new ArrayList<>();
+    List<PublishedZone> zones = new ArrayList<>();
     for (ZoneFile file : files) {
       try {
-        plans.addAll(
-            new Importer(file.context(), now)
-                .convertFeatures(file.zones(), allZones, operator, null));
+        List<PublishedZone> fileZones = new ArrayList<>();
+        new Importer(file.context(), now)
+            .convertFeatures(
+                file.zones(),
+                allZones,
+                operator,
+                null,
+                (zone, plans) -> fileZones.add(PlanLabels.createZone((Feature.Area) zone, plans)));
+        zones.addAll(fileZones);
       } catch (RequestException error) {
         file.context().rejectFile(file.name(), error);
       }
     }
+    boolean hasNoPlans = zones.stream().allMatch(zone -> zone.plans().isEmpty());
     for (ZoneFile file : files) {
-      if (plans.isEmpty() && !file.context().zoneErrors().isEmpty()) {
+      if (hasNoPlans && !file.context().zoneErrors().isEmpty()) {
         RequestException error = file.context().zoneErrors().getFirst();
         throw new RequestException(error.getCode(), file.name() + ": " + error.getMessage());
       }
@@ -88,7 +95,7 @@ public final class ZoneImporter {
       throw RequestException.createInvalid(
           "the files have no restricted zone; if they are complete, pass --max-cancellations");
     }
-    return plans;
+    return zones;
   }
 
   /** Returns the count of zones, volumes, pages and files that were left out, and stay open. */

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PublishedZone;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -54,7 +56,7 @@ class ZoneImporterTest {
   @MethodSource("listInvalidFiles")
   void invalidFileKeepsNoOtherOpen(String file) {
     assertOnlyValidZoneIsClosed(readFiles(null, file, formatFile(VALID_ZONE)));
-    assertThatThrownBy(() -> readFiles(null, file).createPlans("caa", true))
+    assertThatThrownBy(() -> readFiles(null, file).createZones("caa", true))
         .hasMessageStartingWith("file: ");
   }
 
@@ -79,10 +81,10 @@ class ZoneImporterTest {
       })
   void fileWithoutZonesIsValid(String file) {
     ZoneImporter importer = readFiles(null, file, formatFile(VALID_ZONE));
-    assertThat(importer.createPlans("caa", false)).hasSize(1);
+    assertThat(importer.createZones("caa", false)).hasSize(1);
     assertThat(importer.countZoneErrors()).isZero();
-    assertThat(readFiles(null, file).createPlans("caa", true)).isEmpty();
-    assertThatThrownBy(() -> readFiles(null, file).createPlans("caa", false))
+    assertThat(readFiles(null, file).createZones("caa", true)).isEmpty();
+    assertThatThrownBy(() -> readFiles(null, file).createZones("caa", false))
         .hasMessageContaining("--max-cancellations");
   }
 
@@ -118,7 +120,7 @@ class ZoneImporterTest {
             .formatted(constraint);
     ZoneImporter importer = readFiles(null, file);
 
-    assertThat(importer.createPlans("caa", false)).hasSize(1);
+    assertThat(importer.createZones("caa", false)).hasSize(1);
     assertThat(importer.countZoneErrors()).isOne();
   }
 
@@ -136,8 +138,34 @@ class ZoneImporterTest {
         readFiles(null, formatFile(VALID_ZONE).replaceFirst("\\{", "{" + marker + ",")));
   }
 
+  @Test
+  void readsThePublishersIdOfEachFormat() {
+    String polygon = "{'type':'Polygon','coordinates':[[[8,47],[8.01,47],[8,47.01],[8,47]]]}";
+    String[] files =
+        Stream.of(
+                "{'type':'Feature','id':7,'geometry':POLYGON}",
+                "{'type':'Feature','properties':{'id':'a','name':'Prison'},'geometry':POLYGON}",
+                "{'type':'Feature','properties':{'identifier':'LSZH','name':'Airport','type':'PROHIBITED'},'geometry':POLYGON}",
+                "<kml><Placemark id='k'><Polygon><outerBoundaryIs><LinearRing><coordinates>8,47 8.01,47 8,47.01 8,47</coordinates></LinearRing></outerBoundaryIs></Polygon></Placemark></kml>",
+                "{'constraint':{'reference':{'id':'c'},'details':{'volumes':[{'volume':{'outline_circle':{'center':{'lat':47,'lng':8},'radius':{'value':100,'units':'M'}}}}]}}}",
+                "POLYGON")
+            .map(file -> file.replace("POLYGON", polygon).replace('\'', '"'))
+            .toArray(String[]::new);
+
+    assertThat(readFiles(null, files).createZones("caa", false))
+        .map(zone -> zone.label() + "," + zone.isNamed() + "," + zone.id())
+        .containsExactly(
+            "7,false,7",
+            "Prison,true,a",
+            "LSZH,false,LSZH",
+            "k,false,k",
+            "c,false,c",
+            "area,false,");
+  }
+
   private static void assertOnlyValidZoneIsClosed(ZoneImporter importer) {
-    assertThat(importer.createPlans("caa", false))
+    assertThat(importer.createZones("caa", false))
+        .flatExtracting(PublishedZone::plans)
         .extracting(Plan::reference)
         .containsExactly("valid");
     assertThat(importer.countZoneErrors()).isOne();
@@ -145,7 +173,11 @@ class ZoneImporterTest {
   }
 
   private static List<Long> listLayerMasks(ZoneImporter importer) {
-    return ImportFixture.listConstraints(importer.createPlans("caa", false)).stream()
+    return ImportFixture.listConstraints(
+            importer.createZones("caa", false).stream()
+                .flatMap(zone -> zone.plans().stream())
+                .toList())
+        .stream()
         .map(constraint -> ((Constraint.Freeze) constraint).layerMask())
         .toList();
   }

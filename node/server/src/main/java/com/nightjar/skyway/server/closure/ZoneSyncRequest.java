@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * A request to make the closures of one source equal to the zones of a file.
  *
  * @param file in any format of zones that the importer reads
+ * @param asOfNanos the service time at which the request was first sent, or null for its arrival
  */
 @SuppressWarnings("ArrayRecordComponent") // Nobody modifies or compares the file.
 public record ZoneSyncRequest(
@@ -25,7 +26,8 @@ public record ZoneSyncRequest(
     @Nullable Integer maxCancellationCount,
     @Nullable Double groundElevationMeters,
     @Nullable Double groundVariationMeters,
-    Set<String> ignoredAttributes) {
+    Set<String> ignoredAttributes,
+    @Nullable Long asOfNanos) {
   private static final List<String> FIELDS =
       List.of(
           "operator",
@@ -36,7 +38,8 @@ public record ZoneSyncRequest(
           "max_cancellations",
           "ground_elevation_m",
           "ground_variation_m",
-          "ignore_attributes");
+          "ignore_attributes",
+          "as_of");
 
   public static ZoneSyncRequest readRequest(JsonInput input) throws IOException {
     String operator = "";
@@ -47,6 +50,7 @@ public record ZoneSyncRequest(
     Double groundElevationMeters = null;
     Double groundVariationMeters = null;
     Set<String> ignoredAttributes = Set.of();
+    Long asOfNanos = null;
     JsonInput.Fields fields = input.startObject(FIELDS);
     while (fields.advanceField()) {
       switch (fields.getName()) {
@@ -60,6 +64,7 @@ public record ZoneSyncRequest(
         case "ground_variation_m" -> groundVariationMeters = input.readDouble();
         case "ignore_attributes" ->
             ignoredAttributes = Set.copyOf(input.readList(JsonInput::readString));
+        case "as_of" -> asOfNanos = input.readTimeNanos();
         default -> throw fields.createUnhandled();
       }
     }
@@ -75,7 +80,8 @@ public record ZoneSyncRequest(
         maxCancellationCount,
         groundElevationMeters,
         groundVariationMeters,
-        ignoredAttributes);
+        ignoredAttributes,
+        asOfNanos);
   }
 
   private static byte[] decodeBase64(String text) {

@@ -3,6 +3,7 @@ package com.nightjar.skyway.server.closure;
 import com.nightjar.skyway.api.Consistency;
 import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.ListingAnswer;
+import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.api.ZoneSync;
 import com.nightjar.skyway.api.ZoneSyncAnswer;
@@ -13,13 +14,17 @@ import com.nightjar.skyway.model.Closures;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.PublishedZone;
 import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.RequestTime;
 import com.nightjar.skyway.server.filing.PlanService;
 import com.nightjar.skyway.server.read.ListRequest;
 import com.nightjar.skyway.server.read.ListingService;
 import com.nightjar.skyway.server.read.PageRequest;
+import com.nightjar.skyway.server.read.ReadService;
 import com.nightjar.skyway.server.request.Failures;
 import com.nightjar.skyway.server.request.ReplicaCalls;
 import com.nightjar.skyway.server.request.RequestContext;
@@ -38,6 +43,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +63,7 @@ public final class ZoneSyncService {
   private final ReplicaCalls replica;
   private final PlanService plans;
   private final ListingService listings;
+  private final ReadService reads;
   private final Executor workers;
   private final Semaphore runPermit = new Semaphore(1);
 
@@ -65,24 +72,28 @@ public final class ZoneSyncService {
       ReplicaCalls replica,
       PlanService plans,
       ListingService listings,
+      ReadService reads,
       Executor workers) {
     this.airspace = airspace;
     this.replica = replica;
     this.plans = plans;
     this.listings = listings;
+    this.reads = reads;
     this.workers = workers;
   }
 
   public CompletableFuture<ZoneSyncAnswer> syncZones(
       RequestContext context, ZoneSyncRequest request) {
     context.caller().authorizeConstraints(request.operator());
+    RequestTime requestTime = RequestTimes.createRequestTime(replica, context, request.asOfNanos());
     if (!runPermit.tryAcquire()) {
       throw new RequestException(
           ErrorCode.OVERLOADED,
           "the node is running another sync of zones, and runs one at a time");
     }
     Run run = new Run(context);
-    return CompletableFuture.supplyAsync(() -> run.syncZones(request), Thread::startVirtualThread)
+    return CompletableFuture.supplyAsync(
+            () -> run.syncZones(request, requestTime), Thread::startVirtualThread)
         .handle((answer, failure) -> {
           runPermit.release();
           if (failure == null) {
@@ -108,7 +119,7 @@ public final class ZoneSyncService {
       session = new AtomicLong(context.session());
     }
 
-    ZoneSyncAnswer syncZones(ZoneSyncRequest request) {
+    ZoneSyncAnswer syncZones(ZoneSyncRequest request, RequestTime requestTime) {
       ImportOptions options =
           ImportOptions.createForZones(
               request.groundElevationMeters(),
@@ -116,10 +127,10 @@ public final class ZoneSyncService {
               request.ignoredAttributes());
       ZoneImporter importer = new ZoneImporter(getAirspace(), options, readServiceTime());
       importer.readFile("zones", () -> new ByteArrayInputStream(request.file()), MAX_FILE_BYTES);
-      List<Plan> zones =
-          importer.createPlans(
+      List<PublishedZone> zones =
+          importer.createZones(
               request.operator(), /* allowsNoZones= */ request.maxCancellationCount() != null);
-      ZoneSync sync = new ZoneSync(this, request.operator(), request.source(), zones);
+      ZoneSync sync = new ZoneSync(this, request.operator(), request.source(), zones, requestTime);
       String defect = sync.findDefect(importer.countZoneErrors(), request.maxCancellationCount());
       List<ZoneSyncAnswer.Entry> changes = new ArrayList<>();
       List<String> sessions = new ArrayList<>();
@@ -136,9 +147,12 @@ public final class ZoneSyncService {
         sync.closeZones(onSaved);
       }
       return new ZoneSyncAnswer(
-          zones.size(),
+          sync.getZoneCount(),
           changes,
-          importer.listWarnings().stream().map(ZoneSyncService::renameOptions).toList(),
+          Stream.concat(
+                  importer.listWarnings().stream().map(ZoneSyncService::renameOptions),
+                  sync.listWarnings().stream())
+              .toList(),
           defect == null ? null : renameOptions(defect),
           sessions.stream().max(Comparator.naturalOrder()).orElse(null));
     }
@@ -165,6 +179,7 @@ public final class ZoneSyncService {
                       .withReferencePrefix(referencePrefix),
                   /* includesPlan= */ true));
       advanceSession(page.appliedSet().through());
+      closedCellCount = after == null ? 0 : closedCellCount;
       for (ListedPlan listed : page.plans()) {
         for (Constraint.CellConstraint closure :
             Closures.listClosures(Objects.requireNonNull(listed.plan()))) {
@@ -175,6 +190,11 @@ public final class ZoneSyncService {
             "cells in the closures of its source", closedCellCount, MAX_CLOSED_CELL_COUNT);
       }
       return page;
+    }
+
+    @Override
+    public PlanAnswer readPlan(PlanId id) {
+      return awaitResult(reads.getPlan(createContext(Consistency.DEFAULT), id));
     }
 
     @Override

@@ -23,7 +23,8 @@ final class ZoneSyncCodec {
         request.hasMaxCancellations() ? request.getMaxCancellations() : null,
         request.hasGroundElevationM() ? request.getGroundElevationM() : null,
         request.hasGroundVariationM() ? request.getGroundVariationM() : null,
-        Set.copyOf(request.getIgnoreAttributesList()));
+        Set.copyOf(request.getIgnoreAttributesList()),
+        request.hasAsOf() ? RequestDecoder.decodeTime(request.getAsOf()) : null);
   }
 
   static SkywayProto.ZoneSyncResponse encodeResponse(ZoneSyncAnswer answer) {

@@ -165,7 +165,7 @@ public record ApiServices(
         flights,
         new AmendService(airspace, replica, plans, flights, workers),
         new ClosureService(airspace, calls, plans, reads, workers),
-        new ZoneSyncService(airspace, calls, plans, listings, workers),
+        new ZoneSyncService(airspace, calls, plans, listings, reads, workers),
         new QuarantineService(airspace, calls, listings, plans),
         new NodeRecoveryService(replica, config.layouts()),
         new StatusService(config, replica, plans, submissions, workers),

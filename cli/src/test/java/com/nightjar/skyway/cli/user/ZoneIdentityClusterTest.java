@@ -1,0 +1,324 @@
+package com.nightjar.skyway.cli.user;
+
+import static com.nightjar.skyway.cli.user.ZoneSource.createZone;
+import static com.nightjar.skyway.cli.user.ZoneSource.listActions;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.nightjar.skyway.api.ListedPlan;
+import com.nightjar.skyway.api.ResponseJson;
+import com.nightjar.skyway.api.ZoneSyncAnswer;
+import com.nightjar.skyway.cli.CommandResult;
+import com.nightjar.skyway.importer.ImportOptions;
+import com.nightjar.skyway.importer.Importer;
+import com.nightjar.skyway.model.Closures;
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.Permits;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Window;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Permits follow a zone, and a late sync undoes nothing. A file is written as words of the form
+ * {@code name:id:start:end}. A state has a letter for each unit: {@code P} has {@link #PERMITS},
+ * {@code B} only binds emergencies, {@code x} is closed without either, and {@code .} is open.
+ */
+class ZoneIdentityClusterTest extends AbstractFlightClusterTest {
+  private static final Permits PERMITS = new Permits(List.of("acme"), true);
+  private static final Map<Permits, String> LETTER_BY_PERMITS =
+      Map.of(PERMITS, "P", new Permits(List.of(), true), "B", Permits.NONE, "x");
+
+  private final AtomicInteger operatorCount = new AtomicInteger();
+  private ZoneSource source;
+
+  @BeforeEach
+  void createSource() {
+    String operator = "publisher-" + operatorCount.incrementAndGet();
+    source = new ZoneSource(clients.getClient(operator), operator);
+  }
+
+  /** The zone over unit 0 has the permits. */
+  @ParameterizedTest(name = "{0}")
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          inserted id         | :a:0:1 :b:3:4       | :c:6:7 :a:0:1 :b:3:4       | P..x..x.
+          removed id          | :a:0:1 :b:3:4       | :b:3:4                     | ...x....
+          no labels           | ::0:1 ::3:4         | ::6:7 ::3:4 ::0:1          | P..x..x.
+          equal names         | a::0:1 a::3:4       | a::3:4                     | ...x....
+          new equal name      | a::0:1              | a::3:4 a::0:1              | P..x....
+          renumbered rows     | :1:0:1 :2:3:4       | :1:6:7 :2:0:1 :3:3:4       | P..x..x.
+          numbered names      | z1::0:1 z2::3:4     | z1::3:4                    | ...x....
+          reused id           | :1:0:1              | :1:3:4                     | ...B....
+          reused name and id  | a:1:0:1             | a:2:3:4                    | ...B....
+          enlarged id         | :1:0:1              | :1:0:2                     | PP......
+          shifted rows        | :1:0:2 :2:2:6       | :1:1:6                     | .BBBBB..
+          enlarged name       | a::0:1 b::1:4       | a::0:4                     | PPPP....
+          moved name          | a::0:1              | a::3:4                     | ...P....
+          exchanged names     | a::0:1 b::3:4       | b::0:1 a::3:4              | B..B....
+          renamed             | a:1:0:1             | b:1:0:1                    | P.......
+          copied              | a::0:1              | b::0:1 c::0:1              | B.......
+          enlarged equal name | a::0:1 a::3:4       | a::0:2 a::3:4              | BB.x....
+          equal names and ids | a:1:0:1 a:2:3:4     | a:2:3:4 a:1:0:2            | PP.x....
+          repeated feature    | a::0:1              | a::0:1 a::0:1              | P.......
+          part number         | a::0:1              | a::0:1 a_(2/2)::3:4        | P..x....
+          """)
+  void permitsFollowOnlyTheirZone(String name, String first, String second, String expected) {
+    source.syncZones(parseFile(first));
+    source.changePermits(0, _ -> PERMITS);
+
+    ZoneSyncAnswer answer = source.syncZones(parseFile(second));
+
+    assertThat(answer.defect()).isNull();
+    assertThat(readState()).isEqualTo(expected);
+    assertThat(answer.warnings().toString().contains("gets no permits"))
+        .isEqualTo(expected.contains("B"));
+    assertThat(source.syncZones(parseFile(second).reversed()).changes()).isEmpty();
+  }
+
+  /** The importer still numbers equal names in file order, as the sync of release 0.4.0 did. */
+  @ParameterizedTest
+  @CsvSource({
+    ":a:0:1 :b:3:4 :c:6:7, :c:6:7 :b:3:4, ...P..x.",
+    "a::0:1 a::3:4 a::6:7, a::6:7 a::3:4 a::0:1, x..P..x.",
+    "a::3:4 a::0:1, a::3:5, ...BB...",
+    "a::3:4 a::0:1, a::0:1, x......."
+  })
+  void keepsTheClosuresOfTheEarlierRelease(String first, String second, String expected)
+      throws IOException {
+    for (Plan plan : importPlans(parseFile(first))) {
+      clients.submitPlan(plan.withReference("zones/ch/" + plan.reference()));
+    }
+    source.changePermits(3, _ -> PERMITS);
+    List<String> states = new ArrayList<>();
+
+    CommandResult result = runSync(parseFile(second), _ -> states.add(readState()));
+
+    assertThat(result.exitCode()).as("%s", result).isZero();
+    assertThat(readState()).isEqualTo(expected);
+    assertThat(states).allMatch(state -> state.charAt(expected.startsWith("x") ? 0 : 3) != '.');
+  }
+
+  @Test
+  void nextActivationKeepsThePermitsOfTheEndedOne() throws IOException {
+    Plan zone = importPlans(parseFile("R-12::0:1")).getFirst();
+    long nowSeconds = Instant.now().getEpochSecond();
+    Permits earlierPermits = new Permits(List.of("acme", "bolt"), true);
+    clients.submitPlan(
+        Plan.ofConstraints(
+            source.operator(),
+            "zones/ch/R-12",
+            Closures.editPermits(
+                List.of(
+                    zone.constraints()
+                        .getFirst()
+                        .withWindow(Window.ofSeconds(nowSeconds - 600, nowSeconds - 300))),
+                _ -> earlierPermits)));
+
+    CommandResult revocation =
+        clients
+            .createProxy(source.operator(), _ -> {})
+            .runCommand(
+                "permit",
+                "--reference=zones/ch/R-12",
+                "--operator=" + source.operator(),
+                "--revoke=bolt");
+    source.syncZones(parseFile("R-12::0:1"));
+
+    assertThat(revocation.exitCode()).as("%s", revocation).isZero();
+    assertThat(readState()).isEqualTo("P.......");
+    assertThat(source.listPlans()).hasSize(1);
+  }
+
+  @Test
+  void secondActivationAsAnotherFeatureKeepsThePermits() {
+    Instant tomorrow = Instant.now().plusSeconds(86_400);
+    Map<String, Object> first = createZone("a", "", 0, 1, Map.of("end_time", tomorrow));
+    source.syncZones(List.of(first));
+    source.changePermits(0, _ -> PERMITS);
+    List<Map<String, Object>> file =
+        List.of(createZone("a", "", 0, 1, Map.of("start_time", tomorrow.plusSeconds(600))), first);
+
+    source.syncZones(file);
+
+    assertThat(readState()).isEqualTo("P.......");
+    assertThat(ZoneSource.findPermits(source.listPlans(), 0, tomorrow.plusSeconds(900)))
+        .isEqualTo(PERMITS);
+    source.syncZones(List.of(first));
+    assertThat(source.listClosures(0, tomorrow.plusSeconds(900))).isEmpty();
+    assertThat(readState()).isEqualTo("P.......");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a::0:3", "a::0:3 invalid"})
+  void concurrentRevocationHoldsInTheAddedArea(String file) throws IOException {
+    source.syncZones(parseFile("a::0:1 b::2:3"));
+    source.changePermits(0, _ -> PERMITS);
+    AtomicBoolean isRevoked = new AtomicBoolean();
+
+    runSync(
+        parseFile(file),
+        _ -> {
+          if (!isRevoked.getAndSet(true)) {
+            source.changePermits(0, _ -> new Permits(List.of(), true));
+          }
+        });
+
+    assertThat(readState()).isEqualTo("BBB.....");
+    source.syncZones(parseFile("a::0:3"));
+    assertThat(readState()).isEqualTo("BBB.....");
+  }
+
+  @Test
+  void interruptedRunKeepsThePermits() throws IOException {
+    source.syncZones(parseFile("a::0:1 b::2:3"));
+    source.changePermits(0, _ -> PERMITS);
+    Instant asOf = source.readSeparatingTime();
+
+    runSync(
+        parseFile("a::0:3"),
+        plan -> {
+          if (!plan.replaces().isEmpty()) {
+            throw SubmissionProxy.createFailure(ErrorCode.UNAVAILABLE);
+          }
+        });
+
+    assertThat(readState()).isEqualTo("BBB.....");
+    assertThat(source.syncZones(parseFile("a::0:3"), asOf).defect()).isNull();
+    assertThat(readState()).isEqualTo("PPP.....");
+  }
+
+  @Test
+  void defectiveFileKeepsThePermitsOfAChangedZone() {
+    source.syncZones(parseFile("a::0:2"));
+    source.changePermits(0, _ -> PERMITS);
+
+    source.syncZones(parseFile("a::1:3 invalid"));
+
+    assertThat(readState()).isEqualTo("PPP.....");
+    assertThat(source.syncZones(parseFile("a::1:3 invalid")).changes()).isEmpty();
+    source.syncZones(parseFile("a::1:3"));
+    assertThat(readState()).isEqualTo(".PP.....");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "a::0:2 b::3:4 c::6:7",
+        "a::0:2",
+        "a::0:1 b::3:4",
+        "a::0:3 b::3:4",
+        "d::0:2 b::3:4"
+      })
+  void lateCopyUndoesNothingOfALaterSync(String laterFile) {
+    List<Map<String, Object>> file = parseFile("a::0:2 b::3:4");
+    source.syncZones(file);
+    Instant asOf = source.readSeparatingTime();
+    source.syncZones(parseFile(laterFile));
+    List<PlanId> ids = source.listPlans().stream().map(ListedPlan::id).toList();
+
+    ZoneSyncAnswer answer = source.syncZones(file, asOf);
+
+    assertThat(answer.defect()).contains("was changed after this sync was first sent");
+    assertThat(source.listPlans()).extracting(ListedPlan::id).isEqualTo(ids);
+  }
+
+  @Test
+  void laterChangeOfPermitsDoesNotStopAnEnlargement() {
+    source.syncZones(parseFile("a::0:1"));
+    Instant asOf = source.readSeparatingTime();
+    source.changePermits(0, _ -> PERMITS);
+
+    assertThat(listActions(source.syncZones(parseFile("a::0:2"), asOf)))
+        .containsExactly("replace a");
+    assertThat(readState()).isEqualTo("PP......");
+  }
+
+  /** Another sync completes while the command reads its files. */
+  @Test
+  void commandKeepsAZoneThatWasAddedAfterItsStart() throws IOException {
+    AtomicBoolean hasSynced = new AtomicBoolean();
+    SubmissionProxy proxy =
+        new SubmissionProxy(
+            source.client(),
+            cluster.cluster.getTopology().nodes().getFirst(),
+            _ -> {},
+            (target, answer) -> {
+              if (target.equals("/v1/recovery") && !hasSynced.getAndSet(true)) {
+                source.syncZones(parseFile("a::0:1 b::3:4"));
+                ((ObjectNode) answer).put("service_time", Instant.now().minusSeconds(3).toString());
+              }
+              return answer;
+            });
+
+    assertThat(runSync(proxy, parseFile("a::0:1 c::6:7")).exitCode()).isOne();
+    assertThat(readState()).isEqualTo("x..x..x.");
+  }
+
+  private String readState() {
+    List<ListedPlan> plans = source.listPlans();
+    return IntStream.range(0, 8)
+        .mapToObj(unit -> ZoneSource.findPermits(plans, unit, Instant.now()))
+        .map(permits -> permits == null ? "." : LETTER_BY_PERMITS.get(permits))
+        .collect(Collectors.joining());
+  }
+
+  private List<Plan> importPlans(List<Map<String, Object>> zones) throws IOException {
+    return new Importer(
+            authority.getAirspace(),
+            ImportOptions.createForZones(null, null, Set.of()),
+            Instant.now())
+        .importPlans(
+            new ByteArrayInputStream(ResponseJson.formatResponse(ZoneSource.createFile(zones))),
+            source.operator(),
+            null);
+  }
+
+  private CommandResult runSync(List<Map<String, Object>> zones, Consumer<Plan> beforeSubmission)
+      throws IOException {
+    return runSync(clients.createProxy(source.operator(), beforeSubmission), zones);
+  }
+
+  private CommandResult runSync(SubmissionProxy proxy, List<Map<String, Object>> zones)
+      throws IOException {
+    String file =
+        new String(
+            ResponseJson.formatResponse(ZoneSource.createFile(zones)), StandardCharsets.UTF_8);
+    return proxy.runCommand(
+        "zones", "sync", cluster.writeFile(file), "--operator=" + source.operator(), "--source=ch");
+  }
+
+  private static List<Map<String, Object>> parseFile(String words) {
+    return Stream.of(words.split(" "))
+        .map(word -> word.split(":", -1))
+        .map(fields ->
+            fields.length == 1
+                ? ZoneSource.INVALID_ZONE
+                : createZone(
+                    fields[0].replace('_', ' '),
+                    fields[1],
+                    Integer.parseInt(fields[2]),
+                    Integer.parseInt(fields[3])))
+        .toList();
+  }
+}

@@ -38,9 +38,13 @@ final class LinkPair {
     long maxPendingBytes = Long.MAX_VALUE;
 
     long pausedUntilMicros;
+
+    /** How much faster this end's clock runs than the virtual time, as when NTP slews it. */
+    double clockSkew;
+
     long deliveredBytes;
 
-    private final long clockOffsetMicros;
+    private long clockOffsetMicros;
     private final ArrayDeque<Message> pendingMessages = new ArrayDeque<>();
     private long pendingBytes;
 
@@ -79,11 +83,16 @@ final class LinkPair {
       path.sentBytes = 0;
     }
 
+    LinkState getLinkState() {
+      return link.getState(nowMicros + clockOffsetMicros);
+    }
+
     private SimulatedPath selectPath() {
       return hasSecondCarrier && link.needsReliableCarrier() ? secondPath : path;
     }
 
     private void runPoll(End peer) {
+      clockOffsetMicros += (long) (clockSkew * POLL_MICROS);
       if (nowMicros < pausedUntilMicros) {
         return;
       }

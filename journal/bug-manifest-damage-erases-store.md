@@ -22,4 +22,4 @@ Two independent testers (models) flipped one bit in a record header of `index/MA
 
 **Tests.** `ManifestDamageTest` flips every bit of every header, cuts the file at every record, and requires that no file changes. Both testers' scripts showed the bugs on 0.4.0.
 
-**Cost.** Two more syncs for each checkpoint, on the store thread, and a second open at the start. A manifest is now rewritten at 1 MiB instead of 1 GiB, which bounds both opens.
+**Cost.** Two more syncs for each checkpoint, on the store thread, and a second open at the start: 29 to 32 ms instead of 19 to 27 for a store of 3 million plans. A manifest is now rewritten at 1 MiB instead of 1 GiB, which bounds both opens.

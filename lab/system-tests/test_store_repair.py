@@ -1,6 +1,7 @@
-"""Damaged stores on a majority of the nodes."""
+"""Damaged files, also on a majority of the nodes."""
 
 import os
+import random
 import shutil
 import time
 from pathlib import Path
@@ -11,6 +12,20 @@ from cluster_harness import Cluster, Json, poll_until, wait_until
 from cluster_harness.scenarios import create_indexed_flight, create_small_cluster
 
 PLAN_COUNT = 120
+FILE_PATTERNS = [
+    "identity.properties",
+    "cluster-version",
+    "disk-history",
+    "log-used",
+    "started-shards.checked",
+    "data-layout/layout.json",
+    "state/log/*.log",
+    "state/store/plans.blocks",
+    "state/store/plans.descriptors",
+    "state/store/committed-position",
+    "state/store/image/*",
+    *(f"state/store/index/{name}" for name in ("CURRENT", "IDENTITY", "MANIFEST-*", "OPTIONS-*", "*.sst", "*.run")),
+]
 
 
 def flip_bit(file: Path, fraction: float) -> None:
@@ -118,3 +133,54 @@ def test_node_replaces_its_damaged_layout_files() -> None:
         cluster.start_nodes(name)
 
         assert cluster.submit_plan(flight, node=name)["position"] == verdict["position"]
+
+
+def damage_file(file: Path, fault: str, fraction: float) -> None:
+    if fault == "delete":
+        file.unlink()
+    elif fault == "truncate":
+        os.truncate(file, int(fraction * file.stat().st_size))
+    elif file.stat().st_size > 0:
+        flip_bit(file, fraction)
+
+
+def read_plans_with_one_restart(cluster: Cluster, name: str, history: list[tuple[Json, Json]]) -> None:
+    """Starts the node, and resends every plan to it. It may exit once, and must never give another verdict."""
+
+    def has_exited() -> bool:
+        return cluster.processes[name].poll() is not None
+
+    def has_answered(plan: Json, verdict: Json) -> bool:
+        response = cluster.send_request("/v1/plans", plan, node=name)
+        assert response.status != 200 or response.body["position"] == verdict["position"]
+        return response.status == 200
+
+    for _ in range(2):
+        cluster.launch_nodes(name)
+        wait_until(
+            lambda: has_exited() or (cluster.are_healthy(name) and all(has_answered(*entry) for entry in history)),
+            90,
+            f"{name} answers or exits",
+        )
+        if not has_exited():
+            return
+    pytest.fail(f"{name} has exited twice")
+
+
+def test_node_returns_after_damage_to_any_file() -> None:
+    """$DAMAGE_SEED draws other cases, and $DAMAGE_CASE_COUNT of 51 or more covers every kind of file with every fault."""
+    generator = random.Random(int(os.environ.get("DAMAGE_SEED", "1")))
+    cases = [(pattern, fault) for pattern in FILE_PATTERNS for fault in ("flip", "truncate", "delete")]
+    generator.shuffle(cases)
+    with create_small_cluster(init_options=["--partitions=1"]) as cluster:
+        history = store_plans(cluster)
+        name = cluster.names[-1]
+        for pattern, fault in cases[: int(os.environ.get("DAMAGE_CASE_COUNT", "6"))]:
+            cluster.terminate_nodes(name)
+            # A deleted marker or cache may not have been written again.
+            if files := sorted(cluster.get_data_directory(name).glob(pattern)):
+                print(f"{fault} {files[-1]}")
+                damage_file(files[-1], fault, generator.random())
+            read_plans_with_one_restart(cluster, name, history)
+            assert all(process.poll() is None for process in cluster.processes.values())
+        check_plans(cluster, history)

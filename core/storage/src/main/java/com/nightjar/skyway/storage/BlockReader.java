@@ -65,12 +65,17 @@ final class BlockReader implements Closeable {
    * Returns the index of the first block with a plan at or above {@code position}, or the count.
    */
   long findBlockIndex(long position) {
-    return searchField(BlockDescriptor.LAST_POSITION_OFFSET, position);
+    return verifyNeighbours(descriptors.findUncheckedIndex(position, blockCount));
   }
 
   /** Returns the index of the first block with a window end at or above {@code minEndSeconds}. */
   long findFirstLiveIndex(long minEndSeconds) {
-    return searchField(BlockDescriptor.MAX_END_OFFSET, minEndSeconds);
+    return verifyNeighbours(
+        BinarySearch.findFirstIndex(
+            blockCount,
+            index ->
+                descriptors.readUncheckedField(index, blockCount, BlockDescriptor.MAX_END_OFFSET)
+                    >= minEndSeconds));
   }
 
   BlockDescriptor readDescriptor(long index) {
@@ -162,15 +167,8 @@ final class BlockReader implements Closeable {
     descriptors.close();
   }
 
-  /**
-   * The search reads unchecked values, but its result is right if its two neighbours are intact.
-   */
-  private long searchField(int fieldOffset, long minValue) {
-
-    long resultIndex =
-        BinarySearch.findFirstIndex(
-            blockCount,
-            index -> descriptors.readUncheckedField(index, blockCount, fieldOffset) >= minValue);
+  /** A search reads unchecked values, but its result is right if its two neighbours are intact. */
+  private long verifyNeighbours(long resultIndex) {
     for (long index = Math.max(0, resultIndex - 1);
         index <= resultIndex && index < blockCount;
         index++) {

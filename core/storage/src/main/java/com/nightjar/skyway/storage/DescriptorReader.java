@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.IntStream;
 import org.agrona.collections.Hashing;
@@ -29,6 +30,12 @@ final class DescriptorReader implements Closeable {
   private final FileChannel channel;
   private final AtomicReferenceArray<@Nullable Page> pages =
       new AtomicReferenceArray<>(CACHED_PAGE_COUNT);
+
+  /**
+   * The verified last position of each full page, or 0 until a search needs it. A search then reads
+   * one page. It takes up to 20 MB for a year of plans.
+   */
+  private volatile AtomicLongArray lastPositions = new AtomicLongArray(0);
 
   DescriptorReader(Path file) throws IOException {
     this.file = file;
@@ -54,6 +61,42 @@ final class DescriptorReader implements Closeable {
   /** Like {@link #readDescriptor}, but returns one field, and does not verify it. */
   long readUncheckedField(long index, long blockCount, int fieldOffset) {
     return getPage(index, blockCount).content().getLong(getPageOffset(index) + fieldOffset);
+  }
+
+  /**
+   * Returns the first descriptor at or above {@code position}, if its two neighbours are intact.
+   */
+  long findUncheckedIndex(long position, long blockCount) {
+    long firstIndex =
+        PAGE_DESCRIPTOR_COUNT
+            * BinarySearch.findFirstIndex(
+                blockCount / PAGE_DESCRIPTOR_COUNT,
+                number -> readLastPosition((int) number, blockCount) >= position);
+    return firstIndex
+        + BinarySearch.findFirstIndex(
+            Math.min(PAGE_DESCRIPTOR_COUNT, blockCount - firstIndex),
+            offset ->
+                readUncheckedField(
+                        firstIndex + offset, blockCount, BlockDescriptor.LAST_POSITION_OFFSET)
+                    >= position);
+  }
+
+  private long readLastPosition(int pageNumber, long blockCount) {
+    AtomicLongArray positions = lastPositions;
+    if (pageNumber >= positions.length()) {
+      positions = new AtomicLongArray((int) (2 * blockCount / PAGE_DESCRIPTOR_COUNT));
+      lastPositions = positions;
+    }
+    if (positions.get(pageNumber) == 0) {
+      long index = (pageNumber + 1L) * PAGE_DESCRIPTOR_COUNT - 1;
+      try {
+        positions.set(pageNumber, readDescriptor(index, blockCount).lastPosition());
+      } catch (CorruptDataException _) {
+        // The damage matters only if the search ends beside it.
+        return readUncheckedField(index, blockCount, BlockDescriptor.LAST_POSITION_OFFSET);
+      }
+    }
+    return positions.get(pageNumber);
   }
 
   /** Makes the next reads see the file. */

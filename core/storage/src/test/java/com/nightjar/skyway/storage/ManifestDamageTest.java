@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.CompressionType;
 
 /** No damage of RocksDB's manifest may open a store at an earlier checkpoint. */
 class ManifestDamageTest {
@@ -85,6 +86,22 @@ class ManifestDamageTest {
       }
     }
     assertStoreHasAllPlans();
+  }
+
+  /** A record has the bounds of its table, so long keys make it span blocks of the manifest. */
+  @Test
+  void acceptsFragmentedRecordsAndRewrittenManifest() throws IOException {
+    Path database = directory.resolve("other");
+    try (IndexDatabase index =
+        new IndexDatabase(database, 1 << 20, CompressionType.NO_COMPRESSION, false)) {
+      String firstManifest = Files.readString(database.resolve("CURRENT"));
+      for (int number = 0; number < 40; number++) {
+        byte[] key = new byte[1000 * number + 1];
+        index.ingestTable("incoming.table", table -> table.put(key, new byte[1]));
+        ManifestCheck.requireIntactManifest(database);
+      }
+      assertThat(database.resolve("CURRENT")).content().isNotEqualTo(firstManifest);
+    }
   }
 
   @Test

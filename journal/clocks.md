@@ -130,5 +130,5 @@ A position clock that leads the service time runs at half speed.
 | shards | A group adopts another shard's floor if that is at most 10 minutes above its own position clock or service time. |
 | cap | A member uses its clock only up to 250 ms beyond those of a majority. |
 
-Tokens expire by the service time too. While both the position clock and a wall clock contradict it, a node answers 503 instead of a 400 or 401 that may depend on the time.
+Tokens expire by the service time too. While both the position clock and a wall clock or another shard contradict it, a node answers 503 instead of a [clearance](bug-clearance-by-disputed-time.md), and of a 400 or 401 that may depend on the time.
 It then judges tokens by its own clock or, if the position clock is ahead, by the later of that clock and the service time. A deadline that only the position clock has passed gives 503 too.

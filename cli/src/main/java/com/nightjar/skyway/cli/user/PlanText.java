@@ -5,6 +5,7 @@ import com.nightjar.skyway.api.ConflictAnswer;
 import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.Rfc3339;
+import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.model.Aircraft;
 import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.Closures;
@@ -80,6 +81,18 @@ final class PlanText {
       lines.addAll(describeContent(listed.plan()));
     }
     return lines;
+  }
+
+  /** An active emergency's answer lacks {@code closed} if the node could not read it in time. */
+  static List<String> describeCrossedClosures(Plan plan, SubmitAnswer answer) {
+    if (answer.closed() instanceof List<ClosedArea> closed) {
+      return closed.stream().map(closure -> "  CROSSES " + describeClosure(closure)).toList();
+    }
+    return plan.isEmergency()
+            && !plan.reservations().isEmpty()
+            && Boolean.TRUE.equals(answer.active())
+        ? List.of("  MAY CROSS closures that were not read in time; 'skyway clearance' lists them")
+        : List.of();
   }
 
   static String describeClosure(ClosedArea area) {

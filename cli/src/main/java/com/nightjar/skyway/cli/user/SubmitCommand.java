@@ -2,7 +2,6 @@ package com.nightjar.skyway.cli.user;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.nightjar.skyway.api.CheckAnswer;
-import com.nightjar.skyway.api.ClosedArea;
 import com.nightjar.skyway.api.ConflictAnswer;
 import com.nightjar.skyway.api.ErrorAnswer;
 import com.nightjar.skyway.api.FlightAnswer;
@@ -239,9 +238,8 @@ public final class SubmitCommand implements Callable<Integer> {
       plan.replaces().forEach(target -> lines.add("  replaces " + target));
     }
 
-    if (answer instanceof SubmitAnswer verdict
-        && verdict.closed() instanceof List<ClosedArea> closed) {
-      closed.forEach(closure -> lines.add("  CROSSES " + PlanText.describeClosure(closure)));
+    if (answer instanceof SubmitAnswer verdict) {
+      lines.addAll(PlanText.describeCrossedClosures(plan, verdict));
     }
     return new Report(json, lines, Output.getExitCode(status));
   }

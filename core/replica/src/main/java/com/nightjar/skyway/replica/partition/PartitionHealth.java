@@ -89,7 +89,7 @@ final class PartitionHealth {
       outageStartMicros = getMonotonicMicros();
     }
     report = newReport;
-    clockLag = clockLag.withLag(report.replication().clockLagMicros(), getClockMicros());
+    clockLag = clockLag.withReport(report, getClockMicros());
     if (hasMajority() && isCurrent()) {
       // Slow disks extend the limit of submissions, but not that of stale reads.
       lastCurrentMicros =

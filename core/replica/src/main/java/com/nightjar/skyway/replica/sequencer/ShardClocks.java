@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class ShardClocks {
   private static final long REQUEST_INTERVAL_MICROS = 100_000;
   private static final int SAMPLE_LIFETIME_ROUND_COUNT = 3;
+  private static final long DISPUTE_TOLERANCE_MICROS = 5_000_000;
 
   /** A shard had the service time {@code serviceMicros} between two local monotonic times. */
   private record Sample(long serviceMicros, long requestedAtMicros, long receivedAtMicros) {}
@@ -67,8 +68,28 @@ final class ShardClocks {
         findMedianDifferenceMicros(nowMicros), response.positionMicros(), response.floorMicros());
   }
 
-  /** Counts only the difference that a sample proves, so equal clocks give exactly 0. */
+  /**
+   * Returns whether another shard's service time confirms the position clock against this shard's,
+   * as after a step of all of this shard's wall clocks.
+   */
+  boolean isServiceTimeDisputed(long nowMicros) {
+    long gapMicros = replicator.getClockGapMicros();
+    return gapMicros > 2 * DISPUTE_TOLERANCE_MICROS
+        && Arrays.stream(listDifferencesMicros(nowMicros))
+            .anyMatch(difference -> Math.abs(difference + gapMicros) < DISPUTE_TOLERANCE_MICROS);
+  }
+
   private long findMedianDifferenceMicros(long nowMicros) {
+    long[] differences = listDifferencesMicros(nowMicros);
+    Arrays.sort(differences);
+    return differences[(differences.length - 1) / 2];
+  }
+
+  /**
+   * Returns each recently heard shard's service time less this one's, and 0 for this shard. It
+   * counts only the difference that a sample proves, so equal clocks give exactly 0.
+   */
+  private long[] listDifferencesMicros(long nowMicros) {
     long ownOffsetMicros = replicator.getServiceMicros() - nowMicros;
     long oldestMicros =
         nowMicros - SAMPLE_LIFETIME_ROUND_COUNT * REQUEST_INTERVAL_MICROS * samples.length;
@@ -82,7 +103,6 @@ final class ShardClocks {
                 - Math.clamp(localMicros, sample.requestedAtMicros(), sample.receivedAtMicros());
       }
     }
-    Arrays.sort(differences, 0, count);
-    return differences[(count - 1) / 2];
+    return Arrays.copyOf(differences, count);
   }
 }

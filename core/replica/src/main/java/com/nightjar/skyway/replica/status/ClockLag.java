@@ -14,10 +14,12 @@ public record ClockLag(long lagMicros, long settledMicros) {
   private static final long SETTLING_MICROS = 10_000_000;
 
   /**
-   * Returns the state after a report of {@code newLagMicros} at position time {@code clockMicros}.
+   * Returns the state after {@code report} at position time {@code clockMicros}. A disputed lag
+   * never settles, because a node with other clocks stamps without it.
    */
-  public ClockLag withLag(long newLagMicros, long clockMicros) {
-    return newLagMicros == lagMicros
+  public ClockLag withReport(SequencerReport report, long clockMicros) {
+    long newLagMicros = report.replication().clockLagMicros();
+    return newLagMicros == lagMicros && !report.isServiceTimeDisputed()
         ? this
         : new ClockLag(newLagMicros, clockMicros + SETTLING_MICROS);
   }

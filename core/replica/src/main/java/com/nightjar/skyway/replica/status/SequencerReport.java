@@ -14,12 +14,17 @@ public record SequencerReport(
     ReplicationStatus replication,
     long clockOffsetMicros,
     long serviceOffsetMicros,
+    boolean isServiceTimeDisputed,
     Map<String, Long> counters) {
   /** Creates the report of a position clock that is not ahead of the service time. */
   public SequencerReport(
       ReplicationStatus replication, long clockOffsetMicros, Map<String, Long> counters) {
     this(
-        replication, clockOffsetMicros, clockOffsetMicros + replication.clockLagMicros(), counters);
+        replication,
+        clockOffsetMicros,
+        clockOffsetMicros + replication.clockLagMicros(),
+        /* isServiceTimeDisputed= */ false,
+        counters);
   }
 
   /**

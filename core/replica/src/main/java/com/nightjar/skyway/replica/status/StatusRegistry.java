@@ -72,7 +72,6 @@ public final class StatusRegistry {
   private volatile long highestEntryPosition;
   private volatile boolean hasDurableStart;
   private volatile boolean isServiceTimeConfirmed;
-  private volatile boolean isServiceTimeDisputed;
   private volatile long predecessorPosition;
   private volatile boolean hasLimitedLinks;
   private volatile long linkBacklogMicros;
@@ -154,9 +153,7 @@ public final class StatusRegistry {
       majorityCheckedMicros = nowMicros;
     }
     ClockLag previousLag = clockLag;
-    clockLag =
-        previousLag.withLag(
-            newReport.replication().clockLagMicros(), nowMicros + newReport.clockOffsetMicros());
+    clockLag = previousLag.withReport(newReport, nowMicros + newReport.clockOffsetMicros());
     report = newReport;
   }
 
@@ -221,14 +218,6 @@ public final class StatusRegistry {
   /** A successor is ready for the handover only while {@code isConfirmed} is true. */
   public void publishServiceTimeConfirmation(boolean isConfirmed) {
     isServiceTimeConfirmed = isConfirmed;
-  }
-
-  public void publishServiceTimeDispute(boolean isDisputed) {
-    isServiceTimeDisputed = isDisputed;
-  }
-
-  public boolean isServiceTimeDisputed() {
-    return isServiceTimeDisputed;
   }
 
   /** Sets how far the predecessor had decided at the last page of its history. */

@@ -66,10 +66,23 @@ final class PartitionHealthTest {
   }
 
   @Test
+  void expectsAttemptsWithoutLagWhileThatIsDisputed() {
+    settleClockLag(400_000_000);
+    long expiryMicros = nowMicros + 300_000_000;
+    assertThat(coversAllAttempts(nowMicros, expiryMicros)).isTrue();
+
+    health.updateReport(
+        new SequencerReport(health.getReport().replication(), 0, 400_000_000, true, Map.of()));
+
+    assertThat(coversAllAttempts(nowMicros, expiryMicros)).isFalse();
+    assertThat(coversAllAttempts(expiryMicros + 1, expiryMicros)).isTrue();
+  }
+
+  @Test
   void expiresPlanByServiceTimeWhileCapHoldsPositionsBack() {
     health.updateReport(
         new SequencerReport(
-            new ReplicationStatus(true, true, 1, "", List.of()), 0, 27_000_000, Map.of()));
+            new ReplicationStatus(true, true, 1, "", List.of()), 0, 27_000_000, false, Map.of()));
 
     assertThat(health.isExpired(nowMicros + 7_000_000)).isTrue();
     assertThat(coversAllAttempts(nowMicros, nowMicros + 7_000_000)).isFalse();

@@ -230,6 +230,30 @@ final class ProposalRetryTest implements NodeEnvironment, ResponseHandler<Acknow
   }
 
   @Test
+  void endsLostRequestOnceItsFilingDeadlineHasPassed() {
+    Submission withdrawal = createSubmission("b");
+    PartitionRequest.Submit submit =
+        new PartitionRequest.Submit(
+            withdrawal.encodedPlan(),
+            withdrawal.zones(),
+            Positions.ORIGIN,
+            Long.MAX_VALUE,
+            nowMicros + 700_000,
+            10_000,
+            Submission.ANY_VERSION);
+    worker.handleMessage(new WorkerMessage.Call<>(0, submit, 0, this));
+    advanceTime(500_000);
+    assertThat(postedMessages).noneMatch(WorkerMessage.CallFailed.class::isInstance);
+
+    advanceTime(500_000);
+
+    assertThat(postedMessages)
+        .filteredOn(WorkerMessage.CallFailed.class::isInstance)
+        .extracting(message -> ((WorkerMessage.CallFailed) message).error().getCode())
+        .containsExactly(ErrorCode.OUTCOME_UNKNOWN);
+  }
+
+  @Test
   void retriesLostProposalWithDeadlineOfResend() {
     PlanId id = submitWithDeadline("b", 100_000);
     submitWithDeadline("b", 30_000_000);

@@ -161,8 +161,16 @@ public final class ClearanceReader {
         .thenCompose(result -> {
           PlanId replacedBy = result.value().replacedBy();
           Denial denial = replacedBy == null ? denialIfActive : Denial.REPLACED;
-          if (denial == null || denial == Denial.TOO_EARLY || denial == Denial.TAKE_OFF_PASSED) {
+          boolean isOpen =
+              denial == null || denial == Denial.TOO_EARLY || denial == Denial.TAKE_OFF_PASSED;
+          if (isOpen) {
             salvage.checkClearance(id, flight);
+          }
+          if ((isOpen || denial == Denial.ENDED) && replica.isTimeDisputed()) {
+            throw new RequestException(
+                ErrorCode.UNAVAILABLE,
+                "the nodes' clocks disagree, so it is unknown whether flight %s may take off now"
+                    .formatted(id));
           }
           if (denial == null) {
             requireCoveredDeadline(id, findDeadlineMicros(flight, nowNanos), result.through());

@@ -141,6 +141,10 @@ public final class ReplicaCalls {
     return replica.getStatus().replication().clockLagMicros() > 0;
   }
 
+  public boolean isTimeDisputed() {
+    return replica.getTimeAgreement().isDisputed();
+  }
+
   public boolean coversAllAttempts(long position, long expiryMicros) {
     return replica.coversAllAttempts(position, expiryMicros);
   }

@@ -100,7 +100,7 @@ final class QueuedReplicaService implements ReplicaService {
     if (!report.replication().isVoting()) {
       return TimeAgreement.UNKNOWN;
     }
-    if (!workers.getRegistry().isServiceTimeDisputed()) {
+    if (!report.isServiceTimeDisputed()) {
       return TimeAgreement.CONFIRMED;
     }
     return report.clockOffsetMicros() > report.serviceOffsetMicros()

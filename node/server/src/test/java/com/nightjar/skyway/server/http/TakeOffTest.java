@@ -17,6 +17,7 @@ import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.Window;
+import com.nightjar.skyway.replica.TimeAgreement;
 import java.net.http.HttpClient;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -96,6 +97,18 @@ class TakeOffTest {
     server.getReplica().setPositionLagSeconds(10);
 
     client.sendGet("/v1/plans/" + id + "/clearance").assertError(503, "shift");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-600, DISPUTED_AS_EARLY", "0, DISPUTED_AS_EARLY", "0, DISPUTED", "60, DISPUTED"})
+  void judgesNoTakeOffByDisputedTime(long offsetSeconds, TimeAgreement agreement) throws Exception {
+    PlanId id = client.submitPlan(FLIGHT).id();
+    server.getReplica().setServiceSeconds(START_SECONDS + offsetSeconds);
+    server.getReplica().setTimeAgreement(agreement);
+
+    client.sendGet("/v1/plans/" + id + "/clearance").assertError(503, "clocks disagree");
+    server.getReplica().savePlan(TestServer.createCancellation("acme", id));
+    assertThat(readClearance(id).denial()).isEqualTo(Denial.REPLACED);
   }
 
   @Test

@@ -1,6 +1,6 @@
 # A large HTTP/2 answer stops for good
 
-Reports: v4 public 4, lead L9
+Reports: v4 public 4, lead L9, v5 operations 1
 Status: fixed
 
 An independent tester (a model) read a batch's answer of 3.5 MB with `curl --http2`, over TLS and 100 Mbit/s. It stopped at 1.59 MB every time, and so did other reads on that connection.

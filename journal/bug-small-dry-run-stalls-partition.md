@@ -1,6 +1,6 @@
 # A small dry run under a hard corridor formula stops other operators' plans
 
-Reports: v5 record 2
+Reports: v5 record 3
 Status: fixed
 
 An independent tester (a model) sent one dry run at a time, of a one-minute flight under the formula of [the crash](bug-hard-formula-exhausts-heap.md). Another operator's plans elsewhere then waited for seconds.

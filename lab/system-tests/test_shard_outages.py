@@ -1,5 +1,6 @@
 """Shard 1 loses its majority, and shard 0 must keep working."""
 
+import signal
 import time
 
 import pytest
@@ -91,6 +92,47 @@ def test_operator_can_be_suspended_and_resumed():
         assert read_statuses() == {403}
         assert change_access("resume").exit_code == 0
         assert read_statuses() == {200}
+
+
+def test_resume_succeeds_only_if_no_earlier_suspension_can_apply():
+    failed_names = ("region1-1", "region2-1")
+    with Cluster(shard_count=2) as cluster:
+        flight = create_flight("a", get_slot_start(1800), cells=cluster.group_cells_by_shard()[0][:1])
+        options = ["acme", "--timeout-s=5", f"--endpoint={cluster.get_endpoint()}"]
+        # These requests are those of an `operator suspend` during which shard 1 fails.
+        cluster.signal_nodes(signal.SIGSTOP, *failed_names)
+        change = {"base_version": 0, "operator": {"operator": "acme", "suspended": True}}
+        cluster.send_request("/v1/plans?wait_ms=1000", create_plan("admin", "suspension", change=change))
+        cluster.require_answer("/v1/suspensions", {"operator": "acme", "version": 1, "suspended": True})
+
+        exit_code = cluster.run_command("operator", "resume", *options, check=False).exit_code
+        cluster.signal_nodes(signal.SIGCONT, *failed_names)
+        cluster.wait_until_healthy()
+        settings = cluster.require_answer("/v1/configuration?consistency=latest")["operators"]
+
+        print(f"resume exited with {exit_code}, and the settings are {settings}")
+        assert exit_code in ((4,) if settings else (0, 4))
+        cluster.run_command("operator", "resume", "acme")
+        cluster.submit_plan(flight)
+
+
+def test_node_learns_a_provisional_suspension_when_it_returns():
+    with Cluster(has_proxies=True) as cluster:
+        name = cluster.names[-1]
+        for version in range(1, 4):
+            cluster.isolate_node(name)
+            wait_until(lambda: cluster.read_health(name)[name].status == 503, 30, f"{name} has no majority")
+            # The outage must outlast the interval at which a node checks its majority.
+            time.sleep(1.5)
+            entry = {"operator": "acme", "version": version, "suspended": version % 2 == 1}
+            for other_name in cluster.names[:-1]:
+                cluster.require_answer("/v1/suspensions", entry, node=other_name)
+            cluster.heal_links()
+            cluster.wait_until_healthy()
+
+            assert poll_until(
+                lambda entry=entry: cluster.require_answer("/v1/suspensions", node=name)["entries"] == [entry], 4
+            )
 
 
 def assert_shard_0_decides_after_failure_in_handover():

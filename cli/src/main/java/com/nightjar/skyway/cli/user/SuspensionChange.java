@@ -5,17 +5,26 @@ import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.api.SuspensionJson;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.membership.ProvisionalSuspensions;
+import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Topology;
 import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** Suspends or resumes an operator in the configuration, or provisionally while a shard is down. */
 final class SuspensionChange {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+  private static final int MAX_POLL_COUNT = 20;
+
   private final SkywayClient client;
   private final ChangeOptions change;
   private final String operator;
@@ -49,19 +58,43 @@ final class SuspensionChange {
 
   /** Returns the exit code. */
   int resumeOperator(ChangeOptions.EditFactory factory) throws IOException {
-    boolean hasEnded = endProvisionalSuspension();
-    // A latest read needs every shard.
-    if (hasEnded
-        && factory.createEdit(
-                client
-                    .readJson("/v1/configuration?consistency=local", ConfigurationAnswer.class)
-                    .toConfiguration())
-            == null) {
+    if (!endProvisionalSuspension()) {
+      return change.printReport(change.submitChange(client, change.getOperator(), factory));
+    }
+    if (findCurrentConfiguration() instanceof Configuration current
+        && factory.createEdit(current) == null) {
       return change.printReport(
           new ChangeOptions.Report(ChangeOptions.Outcome.PROVISIONAL, 0, null, null),
           "applied: the provisional suspension has ended");
     }
-    return change.printReport(change.submitChange(client, change.getOperator(), factory));
+    try {
+      return change.printReport(change.submitChange(client, change.getOperator(), factory));
+    } catch (RequestException error) {
+      if (error.getCode() != ErrorCode.UNAVAILABLE) {
+        throw error;
+      }
+      return change.printReport(
+          new ChangeOptions.Report(ChangeOptions.Outcome.UNDECIDED, 0, null, null),
+          "undecided: the provisional suspension has ended, but one in the configuration may apply; repeat the command once every shard serves");
+    }
+  }
+
+  /**
+   * Returns a node's configuration once it has passed the present time, which it cannot while an
+   * earlier suspension is undecided. A latest read would need every shard.
+   */
+  private @Nullable Configuration findCurrentConfiguration() {
+    long nowMicros = ChronoUnit.MICROS.between(Instant.EPOCH, client.readServiceTime());
+    for (int count = 0; count < MAX_POLL_COUNT; count++) {
+      ConfigurationAnswer answer =
+          client.readJson("/v1/configuration?consistency=local", ConfigurationAnswer.class);
+      long through = Positions.parsePosition("through", answer.appliedSet().through());
+      if (Positions.getMicros(through) >= nowMicros) {
+        return answer.toConfiguration();
+      }
+      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+    }
+    return null;
   }
 
   private int suspendProvisionally() {

@@ -130,6 +130,21 @@ class CorridorBoundTest {
     assertThat(attempts).allMatch(attempt -> shard.findStatus(attempt) == Status.EXCLUDED);
   }
 
+  @Test
+  void keepsNoLargeFormulaForWaitingPlan() {
+    for (int index = 1; index <= 100; index++) {
+      shard.submitPlan(index, createConstraints("link-" + index, createClause(false, 1, 0, 3)));
+    }
+    Attempt closure = shard.addPlan(101, createConstraints("closure", createClause(true, 1, 0, 1)));
+    Attempt flight = shard.submitPlan(102, createFlight("flight", 1, CORRIDOR_CELL));
+
+    assertThat(shard.decisions).doesNotContainKey(flight);
+    assertThat(((TrackedAttempt) flight).provisionalFailure).isNull();
+    shard.engine.commitAttempt(closure);
+    shard.engine.evaluateAttempts();
+    assertThat(shard.getConflict(flight).core()).isEqualTo(listIds(closure));
+  }
+
   /** Each plan has its own slot, and the formula of the seed that {@code getSeed} gives it. */
   private List<Attempt> addHardPlans(int count, IntUnaryOperator getSeed) {
     List<Attempt> attempts = new ArrayList<>();

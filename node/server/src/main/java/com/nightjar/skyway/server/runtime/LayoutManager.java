@@ -43,6 +43,9 @@ final class LayoutManager {
   /** A healthy node polls only this often, for the moves and suspensions that it has missed. */
   private static final Duration IDLE_POLL_INTERVAL = Duration.ofSeconds(10);
 
+  /** A node that has regained its majority polls in this many further ticks. */
+  private static final int REJOIN_POLL_COUNT = 6;
+
   private static final Duration DISCOVERY_TIMEOUT = Duration.ofSeconds(3);
 
   /** Several times the interval at which the members of a group connect to each other. */
@@ -74,6 +77,8 @@ final class LayoutManager {
   private final Generations generations;
   private final FirstStartGuard firstStart;
   private final AtomicBoolean isPollRequested = new AtomicBoolean(true);
+  private int remainingPollCount;
+  private long lastTickNanos = System.nanoTime();
   private final NodeLayoutCopy layoutCopy;
   private volatile long unknownGenerationNanos = System.nanoTime();
   private volatile ClusterLayouts layouts;
@@ -445,7 +450,8 @@ final class LayoutManager {
       applyMoves();
     }
     versions.applyConfiguration(generations.getService().getConfiguration());
-    runActions(stateMachine.handleTick(createObservation(), isPollRequested.getAndSet(false)));
+    Observation observation = createObservation();
+    runActions(stateMachine.handleTick(observation, isPollDue(observation)));
     for (GenerationRuntime replica : generations.listReplicas()) {
       replica
           .listAbsentMembers()
@@ -455,6 +461,18 @@ final class LayoutManager {
     storedHistory.recordLayouts(layouts, generations);
 
     firstStart.checkStart();
+  }
+
+  /** A node that was cut off or paused may have missed a suspension, or its end. */
+  private boolean isPollDue(Observation observation) {
+    boolean wasPaused =
+        observation.nowNanos() - lastTickNanos > 3 * LayoutStateMachine.TICK_INTERVAL.toNanos();
+    lastTickNanos = observation.nowNanos();
+    remainingPollCount =
+        wasPaused || !observation.hasMajority()
+            ? REJOIN_POLL_COUNT
+            : Math.max(0, remainingPollCount - 1);
+    return isPollRequested.getAndSet(false) || remainingPollCount > 0;
   }
 
   private void receiveLayouts(ClusterLayouts other) {

@@ -14,7 +14,13 @@ A request that is still within its deadline can be overtaken, as in history 5, s
 
 **Tests.** `test_late_requests.py` holds each of ten writes, over HTTP and gRPC, in a paused node, before the node, across a downtime and across `confirm-time`, and then shows that the same request saves a
 plan when it is in time. It also runs Python and `submit` with clocks 10 minutes wrong through a proxy. `WriteAttemptTest`, `ProposalRetryTest`, `PauseDetectorTest`, `RequestDeadlineTest` and
-`DeadlineClockTest` have the single rules.
+`DeadlineClockTest` have the single rules. The four system tests of late requests fail on 0.4.0. A fifth shows that shards whose service times are 400 s apart still forward plans. The testers' four
+scripts pass; in that of limits 3, 54 of 120 sampled orders expired, and none was filed later.
 
 **Cost.** A sync or a backlog that needs over 45 s, or longer than its client's attempt, ends with 504, and continues when it is sent again. After a pause of over 43 s a node refuses writes without a
 deadline for about 2 s. The Python client makes one more request before its first write.
+
+A sync of 5,000 zones (round trips of 70 ms) takes 9.0 s. Through Python, the first attempt expired at 5 s after 3,072 zones, and the second finished the rest, 9.8 s in all.
+
+One node's CPU time for a resent plan over HTTP/2 at 20,000/s, in µs, in alternating runs on a shared machine: 22.9, 23.7 and 20.4 with 0.4.0; 23.8, 23.6 and 21.0 now; and 23.6, 27.0 and 19.8 with the header.
+The differences are within the noise. New plans were not measured; they add one comparison in their partition.

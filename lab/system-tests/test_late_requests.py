@@ -139,8 +139,8 @@ def create_requests(cluster, label):
     ]
 
 
-def create_deadline(cluster, timeout_seconds):
-    service_time = datetime.fromisoformat(cluster.require_answer("/v1/recovery", node=NODE)["service_time"])
+def create_deadline(cluster, timeout_seconds, node=NODE):
+    service_time = datetime.fromisoformat(cluster.require_answer("/v1/recovery", node=node)["service_time"])
     return {"skyway-deadline": str(int((service_time.timestamp() + timeout_seconds) * 1000))}
 
 
@@ -246,3 +246,21 @@ def test_client_with_a_wrong_clock_files_plans_and_its_abandoned_attempt_expires
         is_released.set()
         require(is_answered.wait(60), "the node did not answer the held request")
         assert count_plans(cluster) == 1
+
+
+def test_shards_forward_plans_with_a_deadline_while_their_service_times_differ():
+    with Cluster(shard_count=2) as cluster:
+        fast_nodes = [name for name in cluster.names if name.endswith("-1")]
+        cluster.terminate_nodes(*fast_nodes)
+        cluster.launch_nodes(*fast_nodes, environment=create_clock_environment(400))
+        cluster.wait_until_healthy()
+        deadlines = [int(create_deadline(cluster, 0, node)["skyway-deadline"]) for node in (NODE, fast_nodes[0])]
+        require(deadlines[1] - deadlines[0] > 390_000, f"the service times are {deadlines}, expected 400 s apart")
+        for node, cells in itertools.product((NODE, fast_nodes[0]), cluster.group_cells_by_shard()):
+            plan = create_flight(f"{node} {cells[0]}", get_slot_start(7200), cells=cells[:1])
+
+            def is_admitted(node=node, plan=plan):
+                headers = create_deadline(cluster, 10, node)
+                return cluster.get_api(node).send_request("/v1/plans", plan, headers).body.get("status") == "admitted"
+
+            wait_until(is_admitted, 30, f"{plan} is admitted through {node}")

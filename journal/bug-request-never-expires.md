@@ -14,7 +14,7 @@ A request that is still within its deadline can be overtaken, as in history 5, s
 
 **Tests.** `test_late_requests.py` holds each of ten writes, over HTTP and gRPC, in a paused node, before the node, across a downtime and across `confirm-time`, and then shows that the same request saves a
 plan when it is in time. It also runs Python and `submit` with clocks 10 minutes wrong through a proxy. `WriteAttemptTest`, `ProposalRetryTest`, `PauseDetectorTest`, `RequestDeadlineTest` and
-`DeadlineClockTest` have the single rules. The four system tests of late requests fail on 0.4.0. A fifth shows that shards whose service times are 400 s apart still forward plans. The testers' four
+`DeadlineClockTest` have the single rules. Another holds a forwarded copy between two shards, which reproduces lead L10. These five system tests fail on 0.4.0. A sixth shows that shards whose service times are 400 s apart still forward plans. The testers' four
 scripts pass; in that of limits 3, 54 of 120 sampled orders expired, and none was filed later.
 
 **Cost.** A sync or a backlog that needs over 45 s, or longer than its client's attempt, ends with 504, and continues when it is sent again. After a pause of over 43 s a node refuses writes without a

@@ -264,3 +264,20 @@ def test_shards_forward_plans_with_a_deadline_while_their_service_times_differ()
                 return cluster.get_api(node).send_request("/v1/plans", plan, headers).body.get("status") == "admitted"
 
             wait_until(is_admitted, 30, f"{plan} is admitted through {node}")
+
+
+def test_forwarded_copy_that_is_held_between_two_shards_expires():
+    with Cluster(shard_count=2, has_proxies=True) as cluster:
+        cells, start = cluster.group_cells_by_shard()[1][:1], get_slot_start(7200)
+        cluster.submit_plan(create_flight("earlier", start, cells=cells))
+        headers = create_deadline(cluster, 1)
+        cluster.network.set_faults(blocked_links=[(NODE, name) for name in cluster.names if name.endswith("-1")])
+        write = Write("/v1/plans", create_flight("held", start, cells=cells), "", b"")
+        wait_for_error_code = start_http_request(cluster, write, headers)
+        time.sleep(1.5)
+        plan_count = count_plans(cluster, OTHER_NODE)
+
+        cluster.network.set_faults()
+        wait_for_error_code()
+        cluster.submit_plan(create_flight("later", start, cells=cells))
+        assert count_plans(cluster) == plan_count + 1

@@ -25,6 +25,7 @@ A plan that misses its lease is not saved, and its request reads again. Its seco
 There, a pause in such an attempt can close a reopened area, which is the safe side.
 
 Cost: the answer to a first closure takes 250 ms longer. The freeze takes effect as early as before, and an extension pays nothing.
+The median of 11 rose from 55 to 324 ms, in one run of each build, with three regions on four shared cores.
 
 ## Versions
 

@@ -44,3 +44,6 @@ Only the last was built; the others are reasoned.
 ## Sweep
 
 `ClosureSweepTest` runs 50 random steps for each seed against a model: syncs of shuffled, renamed, resized, repeated, removed and invalid zones with six kinds of labels; permits; cancellations; closures and extensions; and late copies.
+40 seeds passed; CI runs two. The model accepts fewer permits wherever the match is ambiguous, so `ZoneIdentityClusterTest` has those cases.
+
+Release 0.4.0 synchronized 1,200 zones, of which 900 had no unique name, and four got permits. The new command then synchronized the shuffled file at those nodes: it renamed the 900, and every cell kept its closure and permits.

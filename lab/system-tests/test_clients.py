@@ -3,6 +3,8 @@
 import threading
 import time
 
+import pytest
+
 from cluster_harness import (
     CELL,
     Cluster,
@@ -75,3 +77,16 @@ def test_state_counts_a_dismissal_as_the_excluded_plan_that_the_listing_shows():
         time.sleep(2)
         listing = cluster.require_answer("/v1/plans?status=excluded")["plans"]
         assert cluster.require_answer("/v1/state")["excluded"] == len(listing) == 1
+
+
+@pytest.mark.known_bug("closure-id-reveals-permits")
+def test_id_of_a_closure_confirms_no_guess_of_its_permits():
+    """The dry run stands for the hash function, which a rival can compute without the cluster."""
+    with Cluster(region_count=1, is_secure=True) as cluster:
+        window = create_window(get_slot_start(3600))
+        freeze = {"type": "freeze", "cells": [CELL], **window, "exempt_operators": ["bolt"]}
+        closure_id = cluster.require_answer("/v1/closures", create_plan("city", "parade", constraints=[freeze]))["id"]
+        guess = cluster.require_answer(f"/v1/plans/{closure_id}?consistency=latest", operator="acme")["plan"]
+        require("exempt_operators" not in guess["constraints"][0], f"acme reads {guess}, expected no permits")
+        guess["constraints"][0]["exempt_operators"] = ["bolt"]
+        assert cluster.require_answer("/v1/plans/check", guess)["id"] != closure_id

@@ -66,7 +66,6 @@ final class ClosureFiling {
   private long position;
   private int retryCount;
   private int leaseIndex;
-  private boolean mayHaveSavedPlan;
   private @Nullable PlanAnswer outcome;
 
   /** {@code request} is a valid plan with only a freeze, which the caller may file. */
@@ -98,8 +97,7 @@ final class ClosureFiling {
         .thenCompose(_ ->
             Futures.repeatStep(() ->
                 versions.listVersions(context, position).thenComposeAsync(this::takeStep, workers)))
-        .thenApply(_ -> Objects.requireNonNull(outcome))
-        .exceptionally(this::throwFailure);
+        .thenApply(_ -> Objects.requireNonNull(outcome));
   }
 
   private CompletableFuture<Boolean> readLatestPosition() {
@@ -207,7 +205,6 @@ final class ClosureFiling {
     return submitFreeze(freeze.window(), List.of(), through + getLease(leaseIndex))
         .exceptionallyCompose(failure -> {
           RequestException error = Failures.getRequestException(failure);
-          mayHaveSavedPlan |= error.getCode() == ErrorCode.OUTCOME_UNKNOWN;
           boolean mayHaveExpired =
               error.getCode() == ErrorCode.UNAVAILABLE
                   || error.getCode() == ErrorCode.OUTCOME_UNKNOWN;
@@ -242,7 +239,6 @@ final class ClosureFiling {
             context.withSession(position), plan, WAIT_MILLIS, until, Function.identity());
     replica.flushRequests();
     return submission.thenCompose(verdict -> {
-      mayHaveSavedPlan = true;
       if (!(verdict.position() instanceof String text)
           || context.getRemainingMillis(WAIT_MILLIS) == 0) {
         throw new RequestException(
@@ -274,9 +270,5 @@ final class ClosureFiling {
           Math.max(position, Positions.parsePosition("through", answer.appliedSet().through()));
       return wasActive && answer.replacedBy() != null;
     });
-  }
-
-  private PlanAnswer throwFailure(Throwable failure) {
-    throw Failures.getWriteFailure(failure, mayHaveSavedPlan);
   }
 }

@@ -46,6 +46,31 @@ def test_backup_script_keeps_restorable_chains_and_reports_only_successes() -> N
         assert cluster.require_answer("/v1/state?consistency=latest")["digest"] in restore.stdout
 
 
+def test_backup_script_starts_a_new_chain_and_still_keeps_four_weeks() -> None:
+    with Cluster(region_count=1, is_secure=True) as cluster:
+        backups = cluster.directory / "backups"
+        old_names = ["2020-W01", "2020-W01-20200102T000000Z", "2020-W02", "2020-W03", "2020-W04"]
+        for name in old_names:
+            (backups / name).mkdir(parents=True)
+            (backups / name / "old.backup").touch()
+        assert run_backup_script(cluster, cluster.tokens["authority"]) == 0
+        first_chain = max(backups.iterdir())
+        next(first_chain.iterdir()).write_text("damaged")
+        (first_chain / "killed.backup.1.partial").touch()
+
+        for index in range(2):
+            cluster.submit_plan(create_indexed_flight(f"flight-{index}", index))
+            time.sleep(1)
+            assert run_backup_script(cluster, cluster.tokens["authority"]) == 0
+
+        assert sorted(path.parent.name for path in backups.glob("*/old.backup")) == old_names[2:]
+        assert len(list(first_chain.iterdir())) == 1
+        restore = cluster.run_command(
+            "restore", f"--backup={max(backups.iterdir())}", *cluster.list_successor_options("new")
+        )
+        assert cluster.require_answer("/v1/state?consistency=latest")["digest"] in restore.stdout
+
+
 def test_every_query_of_the_dashboard_has_a_value() -> None:
     with Cluster(is_secure=True) as cluster:
         assert run_backup_script(cluster, cluster.tokens["authority"]) == 0

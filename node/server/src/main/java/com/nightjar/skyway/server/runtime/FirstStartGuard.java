@@ -2,14 +2,21 @@ package com.nightjar.skyway.server.runtime;
 
 import com.nightjar.skyway.membership.ClusterLayouts;
 import com.nightjar.skyway.membership.Layout;
+import com.nightjar.skyway.model.ClusterVersion;
 import com.nightjar.skyway.model.Topology;
+import com.nightjar.skyway.replica.status.PartitionProgress;
+import com.nightjar.skyway.replica.status.StatusRegistry;
+import com.nightjar.skyway.replication.RecoveryStatus;
 import com.nightjar.skyway.server.cluster.Lineage;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Guards the first start of a shard group in generation 0, so that a group that has run does not
@@ -27,8 +34,9 @@ final class FirstStartGuard {
   private final StartedShards startedShards;
   private final RestoredStart restoredStart;
   private final boolean hasStartedBefore;
-  private boolean hasUnknownGeneration;
+  private volatile boolean hasUnknownGeneration;
   private boolean isFirstStartBlocked;
+  private @Nullable CompletableFuture<Boolean> groupPoll;
   private OptionalLong lastBlockedNanos = OptionalLong.empty();
 
   FirstStartGuard(
@@ -50,6 +58,7 @@ final class FirstStartGuard {
     this.startedShards = startedShards;
     this.restoredStart = restoredStart;
     this.hasStartedBefore = hasStartedBefore;
+    restoredStart.setMemberStateSource(this::findMemberState);
   }
 
   /** Any thread may call it. */
@@ -72,7 +81,8 @@ final class FirstStartGuard {
 
   /** Must precede the start of the replicas. */
   void blockUntilChecked() {
-    isFirstStartBlocked = findFirstShard().isPresent();
+    isFirstStartBlocked =
+        findFirstShard().isPresent() || (isInRestoredGroup() && !hasStartedBefore);
     if (isFirstStartBlocked) {
       generations.listReplicas().getFirst().blockFirstStart();
     }
@@ -82,7 +92,9 @@ final class FirstStartGuard {
   void checkStart() throws IOException {
     recordOwnLaunch();
     boolean isStartUnconfirmed =
-        restoredStart.storePosition(generations.getService().getStatus().replication().isVoting());
+        restoredStart.storePosition(
+            generations.getService().getStatus().replication().isVoting(),
+            layoutSource.get().listNodes().size() == 1);
     boolean isShardUnknown = recordStartedShards();
     if (isFirstStartBlocked) {
       checkFirstStart();
@@ -125,7 +137,7 @@ final class FirstStartGuard {
               .toList();
     }
     missingNodes.forEach(node -> gossip.pollAbsentMember(node, layoutReceiver));
-    if (missingNodes.isEmpty()) {
+    if (missingNodes.isEmpty() && pollRestoredGroup(topology)) {
       isFirstStartBlocked = false;
       if (!hasFirstGroupRun()) {
         lastBlockedNanos.ifPresent(timeNanos ->
@@ -134,10 +146,79 @@ final class FirstStartGuard {
       }
       generations
           .findReplica(layoutSource.get().clusterId())
-          .ifPresent(replica -> replica.unblockFirstStart(hasFirstGroupRun()));
-    } else {
+          .ifPresent(replica ->
+              replica.unblockFirstStart(findFirstShard().isPresent() && hasFirstGroupRun()));
+    } else if (!missingNodes.isEmpty()) {
       lastBlockedNanos = OptionalLong.of(System.nanoTime());
     }
+  }
+
+  private boolean isInRestoredGroup() {
+    Layout layout = layoutSource.get().current();
+    return layout.generation() == 0
+        && layout.hasNode(settings.nodeName())
+        && !settings.cluster().getOrigin().lostRanges().isEmpty();
+  }
+
+  /**
+   * Returns true once the first start need not wait for this node to learn of its members'
+   * launches. Each member thus has the start position by itself, even if the founder then crashes.
+   */
+  private boolean pollRestoredGroup(Topology topology) {
+    if (!isInRestoredGroup() || findMemberState() == RestoredStart.MemberState.STARTED) {
+      return true;
+    }
+    CompletableFuture<Boolean> poll = groupPoll;
+    if (poll != null && (!poll.isDone() || poll.join())) {
+      return poll.isDone() && poll.join();
+    }
+    int shard = topology.getShard(topology.findNodeIndex(settings.nodeName()));
+    List<Topology.Node> peers =
+        topology.nodes().stream()
+            .filter(node -> node.shard() == shard && !node.name().equals(settings.nodeName()))
+            .toList();
+    // The first answers prove that every launch precedes the time, and the second that no start
+    // does.
+    groupPoll =
+        gossip
+            .readStartStates(peers)
+            .thenCompose(_ -> confirmPresentTime(peers))
+            .exceptionally(_ -> false);
+    return false;
+  }
+
+  private CompletableFuture<Boolean> confirmPresentTime(List<Topology.Node> peers) {
+    long timeNanos = System.nanoTime();
+    return gossip
+        .readStartStates(peers)
+        .thenApply(peerStates -> {
+          List<RestoredStart.MemberState> states = new ArrayList<>(peerStates);
+          states.add(findMemberState());
+          if (states.contains(RestoredStart.MemberState.LOADING)) {
+            return false;
+          }
+          restoredStart.recordMemberStates(timeNanos, states);
+          return true;
+        });
+  }
+
+  /** Any thread may call it. */
+  private RestoredStart.MemberState findMemberState() {
+    if (hasFirstGroupRun()) {
+      return RestoredStart.MemberState.STARTED;
+    }
+    StatusRegistry registry = generations.listReplicas().getFirst().getRegistry();
+    RecoveryStatus recovery = registry.getReport().replication().recovery();
+    if (recovery.equals(RecoveryStatus.UNKNOWN)) {
+      return RestoredStart.MemberState.LOADING;
+    }
+    if (recovery.hasRun() || recovery.isWitness() || recovery.isFounder()) {
+      return RestoredStart.MemberState.STARTED;
+    }
+    return registry.getMinimum(PartitionProgress::durablePosition)
+            >= settings.cluster().getOrigin().position()
+        ? RestoredStart.MemberState.RESTORED
+        : RestoredStart.MemberState.EMPTY;
   }
 
   /** Returns whether the node has yet to learn of the start of a shard. */
@@ -162,7 +243,8 @@ final class FirstStartGuard {
       try {
         restoredStart.addOwnLaunch(
             () -> topology.getShard(topology.findNodeIndex(settings.nodeName())),
-            oldest.getRegistry().getReport().replication());
+            oldest.getRegistry().getReport().replication(),
+            settings.cluster().getInitialVersion() > ClusterVersion.FIRST_NUMBER);
       } catch (IOException exception) {
         failure.reportFailure("cannot write start-position", exception);
       }

@@ -12,11 +12,13 @@ import com.nightjar.skyway.server.transport.LayoutDocument;
 import com.nightjar.skyway.server.transport.PeerAddress;
 import com.nightjar.skyway.server.transport.PeerListener;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.UUID;
@@ -29,6 +31,7 @@ import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Exchanges layouts, and the stages of a successor's replicas, with random peers. Thread-safe. */
 final class LayoutGossip {
@@ -44,7 +47,8 @@ final class LayoutGossip {
       int storedGeneration,
       int clusterVersion,
       NodeMoves moves,
-      ProvisionalSuspensions suspensions) {}
+      ProvisionalSuspensions suspensions,
+      RestoredStart.@Nullable MemberState startState) {}
 
   private record MoveNotice(UUID clusterId, NodeMoves.Move move) {}
 
@@ -144,6 +148,32 @@ final class LayoutGossip {
     return Map.copyOf(generationsByNode);
   }
 
+  /** Asks {@code members} for their states. It fails unless all answer for this cluster. */
+  CompletableFuture<List<RestoredStart.MemberState>> readStartStates(List<Topology.Node> members) {
+    List<CompletableFuture<RestoredStart.MemberState>> states =
+        members.stream()
+            .map(member ->
+                CompletableFuture.supplyAsync(
+                    () -> readStartState(member), Thread::startVirtualThread))
+            .toList();
+    return CompletableFuture.allOf(states.toArray(CompletableFuture[]::new))
+        .orTimeout(READ_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .thenApply(_ -> states.stream().map(CompletableFuture::join).toList());
+  }
+
+  private RestoredStart.MemberState readStartState(Topology.Node member) {
+    try {
+      Summary summary = queryPeer(createAddress(member), LayoutDocument.SUMMARY, Summary.class);
+      if (!summary.layouts().clusterId().equals(ownLayouts.get().clusterId())) {
+        throw new IOException(member.name() + " belongs to another cluster");
+      }
+      // Release 0.4.0 reports no state.
+      return Objects.requireNonNullElse(summary.startState(), RestoredStart.MemberState.STARTED);
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
+    }
+  }
+
   private OptionalInt readGeneration(Topology.Node node) {
     try {
       Summary summary = queryPeer(createAddress(node), LayoutDocument.SUMMARY, Summary.class);
@@ -170,7 +200,8 @@ final class LayoutGossip {
         storedGeneration.getAsInt(),
         versions.getState().active(),
         moves.getMoves(),
-        suspensions.getValue());
+        suspensions.getValue(),
+        restoredStart.getMemberState());
   }
 
   private CompletableFuture<Void> startPoll(Topology.Node node, Consumer<ClusterLayouts> receiver) {

@@ -7,19 +7,33 @@ import com.nightjar.skyway.server.cluster.Lineage;
 import com.nightjar.skyway.server.cluster.NodeDirectory;
 import com.nightjar.skyway.server.cluster.StartPositions;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 
 /**
  * The positions that precede the first start of a restored cluster. Only its predecessor issued
  * lower ones, whatever the clock of the restore showed. Nodes pass them on. Thread-safe.
  */
 final class RestoredStart {
-  /** A node asks its peers in this many checks after it has begun to vote. */
+  /** What a member tells its group of the first start. */
+  enum MemberState {
+    /** It has yet to read its disk. */
+    LOADING,
+    /** It knows of no start, and lacks the restored stores. */
+    EMPTY,
+    /** It knows of no start, and has the restored stores. */
+    RESTORED,
+    STARTED
+  }
+
+  /** A voting node polls its peers until they have answered in this many checks. */
   private static final int POLL_COUNT = 40;
 
   private final NodeDirectory directory;
@@ -27,6 +41,8 @@ final class RestoredStart {
   private final Lineage restoredLineage;
   private final long originPosition;
   private final boolean hasStartedBefore;
+  private final AtomicBoolean hasNewResponse = new AtomicBoolean();
+  private volatile Supplier<MemberState> memberStateSource = () -> MemberState.LOADING;
 
   /** For each peer, the lowest start position that was known before its latest answer. */
   private final Map<String, Long> answeredPositionsByNode = new ConcurrentHashMap<>();
@@ -36,12 +52,16 @@ final class RestoredStart {
 
   private volatile Lineage lineage;
   private volatile long beforeStartNanos = System.nanoTime();
+
+  /** Whether every member has confirmed that {@link #beforeStartNanos} precedes the first start. */
+  private volatile boolean isTimeConfirmed;
+
   private volatile boolean hasOwnPosition;
   private volatile StartPositions positions = StartPositions.NONE;
   private StartPositions storedPositions;
   private final AtomicInteger remainingPollCount = new AtomicInteger();
 
-  /** The launch of a node that runs for the first time and is no founder, or else the origin. */
+  /** The launch of a node that may have missed the start position, or else the origin. */
   private volatile long lateLaunchPosition = Positions.ORIGIN;
 
   RestoredStart(
@@ -108,6 +128,26 @@ final class RestoredStart {
   /** Records the answer to a request that was sent when {@code lowestPosition} was known. */
   void recordResponse(String peerName, long lowestPosition) {
     answeredPositionsByNode.merge(peerName, lowestPosition, Math::max);
+    hasNewResponse.set(true);
+  }
+
+  MemberState getMemberState() {
+    return memberStateSource.get();
+  }
+
+  void setMemberStateSource(Supplier<MemberState> source) {
+    memberStateSource = source;
+  }
+
+  /**
+   * Records the {@code states} that all members of the group had after {@code timeNanos}. A group
+   * without any restored store may only have lost its disks.
+   */
+  void recordMemberStates(long timeNanos, List<MemberState> states) {
+    if (states.contains(MemberState.RESTORED) && !states.contains(MemberState.STARTED)) {
+      beforeStartNanos = timeNanos;
+      isTimeConfirmed = true;
+    }
   }
 
   StartPositions getPositions() {
@@ -126,33 +166,38 @@ final class RestoredStart {
    * overrode it.
    */
   void recordBlockedStart(long timeNanos, ReplicationStatus status) {
-    if (!status.recovery().isFounder()) {
+    if (!status.recovery().isFounder() && !isTimeConfirmed) {
       beforeStartNanos = timeNanos;
     }
   }
 
-  /** Adds this node's launch if it preceded the first start of the group with {@code status}. */
-  void addOwnLaunch(IntSupplier ownShard, ReplicationStatus status) throws IOException {
+  /**
+   * Adds this node's launch if it preceded the first start of the group with {@code status}.
+   *
+   * @param expectsPosition whether the release of the first start has stored positions
+   */
+  void addOwnLaunch(IntSupplier ownShard, ReplicationStatus status, boolean expectsPosition)
+      throws IOException {
     // Until a member votes, serviceMicros follows only its own clock.
     if (!status.isVoting() || restoredLineage.lostRanges().isEmpty() || hasOwnPosition) {
       return;
     }
     long elapsedMicros = TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - beforeStartNanos);
     long launchPosition = Positions.createPosition(status.serviceMicros() - elapsedMicros, 0);
-    if (status.recovery().isFounder()) {
+    if (status.recovery().isFounder() || isTimeConfirmed) {
       addPositions(StartPositions.createForShard(ownShard.getAsInt(), launchPosition));
       // A restarted node is no founder, so the position must be durable before the first request.
       writeChangedPositions();
       hasOwnPosition = true;
-    } else if (!hasStartedBefore) {
+    } else if (expectsPosition || !hasStartedBefore) {
       lateLaunchPosition = launchPosition;
     }
   }
 
   /** Stores changed positions, and returns whether to ask the peers. One thread calls it. */
-  boolean storePosition(boolean isVoting) throws IOException {
+  boolean storePosition(boolean isVoting, boolean isAlone) throws IOException {
     writeChangedPositions();
-    if (isVoting && remainingPollCount.get() > 0) {
+    if (isVoting && remainingPollCount.get() > 0 && (hasNewResponse.getAndSet(false) || isAlone)) {
       remainingPollCount.decrementAndGet();
     }
     return remainingPollCount.get() > 0;

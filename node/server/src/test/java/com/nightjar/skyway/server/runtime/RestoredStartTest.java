@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.runtime;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,6 +17,8 @@ import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A node that joins a restored group just after another node has founded it. */
 final class RestoredStartTest {
@@ -47,39 +50,72 @@ final class RestoredStartTest {
 
     boolean isPolling = true;
     while (isPolling) {
-      isPolling = start.storePosition(true);
+      start.recordResponse("west-0", Positions.ORIGIN);
+      isPolling = start.storePosition(/* isVoting= */ true, /* isAlone= */ false);
     }
 
     assertThatCode(() -> checkSession(start, LOST_SESSION)).doesNotThrowAnyException();
   }
 
   @Test
-  void defersNoSessionAfterRestart(@TempDir Path directory) throws IOException {
+  void defersSessionAfterRestartWhileNoPeerAnswers(@TempDir Path directory) throws IOException {
     RestoredStart start = joinGroup(directory, true);
+
+    for (int count = 0; count < 100; count++) {
+      assertThat(start.storePosition(/* isVoting= */ true, /* isAlone= */ false)).isTrue();
+    }
+
+    assertThatThrownBy(() -> checkSession(start, LOST_SESSION))
+        .hasMessageContaining("whether a restore lost that position is unknown");
+  }
+
+  @Test
+  void defersNoSessionAfterRestartIfTheFirstReleaseStoredNoPosition(@TempDir Path directory)
+      throws IOException {
+    RestoredStart start = createStart(directory, true);
+    beginVoting(start, /* expectsPosition= */ false);
 
     assertThatCode(() -> checkSession(start, LOST_SESSION)).doesNotThrowAnyException();
   }
 
+  @ParameterizedTest
+  @CsvSource({"RESTORED, EMPTY, true", "RESTORED, STARTED, false", "EMPTY, EMPTY, false"})
+  void storesTimeThatAllMembersHaveConfirmedWithoutBeingFounder(
+      RestoredStart.MemberState first,
+      RestoredStart.MemberState second,
+      boolean isStored,
+      @TempDir Path directory)
+      throws IOException {
+    RestoredStart start = createStart(directory, false);
+    start.recordMemberStates(System.nanoTime(), List.of(first, second));
+    beginVoting(start, /* expectsPosition= */ true);
+
+    assertThat(
+            new NodeDirectory(directory).readStartPositions().findLowestPosition() > LOST_SESSION)
+        .isEqualTo(isStored);
+  }
+
   private static RestoredStart joinGroup(Path directory, boolean hasStartedBefore)
+      throws IOException {
+    RestoredStart start = createStart(directory, hasStartedBefore);
+    beginVoting(start, /* expectsPosition= */ true);
+    return start;
+  }
+
+  private static RestoredStart createStart(Path directory, boolean hasStartedBefore)
       throws IOException {
     Lineage lineage =
         new Lineage(new UUID(0, 1), List.of(new LostRange(createPosition(50), ORIGIN_POSITION)));
-    RestoredStart start =
-        new RestoredStart(
-            lineage, ORIGIN_POSITION, new NodeDirectory(directory), "east-0", hasStartedBefore);
+    return new RestoredStart(
+        lineage, ORIGIN_POSITION, new NodeDirectory(directory), "east-0", hasStartedBefore);
+  }
+
+  private static void beginVoting(RestoredStart start, boolean expectsPosition) throws IOException {
     start.addOwnLaunch(
         () -> 0,
         new ReplicationStatus(
-            true,
-            true,
-            1,
-            "",
-            List.of(),
-            RecoveryStatus.UNKNOWN,
-            LAUNCH_SECONDS * 1_000_000,
-            0,
-            0));
-    return start;
+            true, true, 1, "", List.of(), RecoveryStatus.UNKNOWN, LAUNCH_SECONDS * 1_000_000, 0, 0),
+        expectsPosition);
   }
 
   private static void checkSession(RestoredStart start, long session) {

@@ -1,17 +1,21 @@
 package com.nightjar.skyway.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.DamagedZones;
 import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Reservation;
+import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
+import com.nightjar.skyway.server.cluster.Lineage;
 import com.nightjar.skyway.server.maintenance.BackupFile;
 import com.nightjar.skyway.storage.Directories;
 import java.io.IOException;
@@ -20,6 +24,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -54,6 +59,27 @@ final class SalvageBackupTest {
     assertThat(result.findPlan(kept.getId())).isNotNull();
     assertThat(result.findPlan(lost.getId())).isNull();
     assertThat(result.report.damagedFiles()).singleElement().asString().contains("late", "restore");
+  }
+
+  @Test
+  void extendsLossToFirstPlanIfNoNodeHasStartPosition() throws Exception {
+    Path backup = writeBackup("backup");
+    cluster.clock.unixMicros += 1_000_000;
+    ModelCluster successor =
+        cluster.restoreCluster(List.of(backup), directory.resolve("successor"), null);
+    DecidedPlan lost = cluster.submitPlan(createFlight("lost", 0, 0, List.of()));
+    cluster = successor;
+    DecidedPlan first = cluster.submitPlan(createFlight("first", 0, 0, List.of()));
+    for (Topology.Node node : cluster.directory.getTopology().nodes()) {
+      cluster.writeStores(node);
+    }
+
+    Lineage lineage = Objects.requireNonNull(salvageCluster().backup.findLineage());
+
+    assertThatThrownBy(() -> lineage.requireRetained("session", lost.position()))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.HISTORY_LOST);
+    assertThatCode(() -> lineage.requireRetained("session", first.position()))
+        .doesNotThrowAnyException();
   }
 
   @Test

@@ -85,7 +85,7 @@ public interface History {
   default void scanStubs(RecordVisitor visitor) throws IOException {}
 
   /** Returns null if the source does not record it, as a backup before format 3. */
-  default @Nullable Lineage findLineage() {
+  default @Nullable Lineage findLineage() throws IOException {
     return null;
   }
 

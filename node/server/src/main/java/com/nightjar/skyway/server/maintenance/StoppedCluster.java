@@ -92,10 +92,8 @@ public final class StoppedCluster implements History, Closeable {
   }
 
   @Override
-  public Lineage findLineage() {
-    return cluster
-        .getLineage()
-        .extendLoss(cluster.getOrigin().position(), startPositions.findLowestPosition());
+  public Lineage findLineage() throws IOException {
+    return StoppedLineage.findLineage(cluster, startPositions, this);
   }
 
   @Override

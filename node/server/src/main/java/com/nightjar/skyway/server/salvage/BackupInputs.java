@@ -150,16 +150,21 @@ final class BackupInputs {
   }
 
   /**
-   * A cluster only extends its own range. So a shorter one is that of an earlier restore of the
-   * same backup.
+   * A cluster only extends its own range, so a shorter one is that of an earlier restore of the
+   * same backup. An inherited range may have been extended after the file was written.
    */
   private long findForkPosition(BackupFile file, Scan scan, LostRange range) {
+    boolean endsAfterRange = file.getThrough() >= range.before();
     if (!(file.findLineage() instanceof Lineage lineage)) {
-      return file.getThrough() >= range.before() ? Long.MAX_VALUE : range.after();
+      return endsAfterRange ? Long.MAX_VALUE : range.after();
     }
+    boolean isInherited = range.before() != cluster.getOrigin().position();
     return lineage.lostRanges().stream()
         .filter(range::hasSameBackup)
-        .mapToLong(other -> other.before() >= range.before() ? Long.MAX_VALUE : range.keptThrough())
+        .mapToLong(other ->
+            other.before() >= range.before() || (isInherited && endsAfterRange)
+                ? Long.MAX_VALUE
+                : range.keptThrough())
         .max()
         .orElse(isRestoredSalvage(file, scan, range) ? range.keptThrough() : range.after());
   }

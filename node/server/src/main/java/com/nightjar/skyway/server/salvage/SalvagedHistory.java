@@ -100,8 +100,8 @@ final class SalvagedHistory implements History {
   }
 
   @Override
-  public Lineage findLineage() {
-    return survivors.getLineage();
+  public Lineage findLineage() throws IOException {
+    return survivors.findLineage(this);
   }
 
   @Override

@@ -3,12 +3,13 @@ package com.nightjar.skyway.server.salvage;
 import com.nightjar.skyway.membership.Layout;
 import com.nightjar.skyway.model.PositionInterval;
 import com.nightjar.skyway.model.Topology;
-import com.nightjar.skyway.server.cluster.ClusterDirectory;
 import com.nightjar.skyway.server.cluster.ClusterOrigin;
 import com.nightjar.skyway.server.cluster.Lineage;
 import com.nightjar.skyway.server.cluster.NodeDirectory;
 import com.nightjar.skyway.server.cluster.NodeLayoutCopy;
 import com.nightjar.skyway.server.cluster.StartPositions;
+import com.nightjar.skyway.server.maintenance.History;
+import com.nightjar.skyway.server.maintenance.StoppedLineage;
 import com.nightjar.skyway.storage.DataDirectory;
 import com.nightjar.skyway.storage.Directories;
 import com.nightjar.skyway.storage.Resources;
@@ -80,11 +81,9 @@ final class Survivors implements Closeable {
             sources, disksByGroup.values().stream().anyMatch(disks -> disks.getEpoch() > 0));
   }
 
-  Lineage getLineage() {
-    ClusterDirectory cluster = request.cluster();
-    return cluster
-        .getLineage()
-        .extendLoss(cluster.getOrigin().position(), startPositions.findLowestPosition());
+  /** {@code history} is the salvaged one. */
+  Lineage findLineage(History history) throws IOException {
+    return StoppedLineage.findLineage(request.cluster(), startPositions, history);
   }
 
   @Override

@@ -20,7 +20,9 @@ Status: fixed
 The third row is the case of the 204 machines: a node is healthy while it has deferred attempts. So health alone is no condition for an export.
 
 No early export gave a wrong verdict or an invalid conflict. Those need a missing plan in full airspace, which the 204 machines had. Removing 385 random late plans from the last row's complete listing
-gave 357 lost plans, 2 wrong verdicts and 47 wrong reads. **An invalid conflict was not reproduced,** so for those 11 findings the cause is still an inference.
+gave 357 lost plans, 2 wrong verdicts and 47 wrong reads. An invalid conflict needs three steps. A cancellation is missing, so a crossing plan that was admitted into its room counts as a wrong verdict, and as inactive.
+A later plan has that one in its core, and the cancelled flight excludes it anyway, so only its conflict is wrong. (A missing core member was our first guess, but that counts as a lost plan.)
+`EarlyExportTest` shows exactly that with one shard's early store, and no finding with its later one. So all four kinds of finding follow from an early export; the disks of the run itself are gone.
 
 **Users are not affected.** During the four collapses, eight clients filed crossing plans with `wait_ms=0`, and read them from random nodes, with `consistency=latest` and `local`. They got 704 pages of the listing.
 Each page equalled the final listing up to its `through`, and each `latest` page covered the acknowledged plan. No read of a plan had another status than the final one. The others got 503 or timed out, and a few `local` reads got 404, which is allowed.

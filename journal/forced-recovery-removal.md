@@ -13,5 +13,7 @@ Data that it wrote must still open. This remains for it:
 | plans whose target or core was lost | The engine, feeds and explanations still tolerate them. |
 
 Two forced recoveries could start the same epoch, and 0.3.0 kept the earlier one's disks out by their time. That comparison is gone, so such a disk must be replaced before the upgrade, as its node already demanded.
+It cannot be restored for a cluster that has run 0.4.0: that release drops the record with the time at its first truncation of the log, so the losing disk has nothing to be compared with. If such a disk is started anyway,
+its different digest stops it once a majority has the other history, and a salvage refuses the two stores as a fork once both have passed it.
 
 **Checks.** `test_cluster_that_0_3_0_forced_opens_whole_and_refuses_the_disk_that_it_lost` forces one of two shards with the real 0.3.0. A cluster that 0.3.0 had rolled back to generation 0 was opened once by hand: it kept its digest, and completed a further layout change.

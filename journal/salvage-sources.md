@@ -20,7 +20,8 @@ A range is identified by its start and its kept end, because a first start exten
 Two salvages of one cluster can have equal ranges, so the restored one is recognised by the origin's digest. `OriginSource` states that the cluster's own range is empty, which lets its logs continue the restored backup,
 and turns any plan in there into a fork. We did not add a check for duplicate ids: only live plans are in memory, and a history of 0.3.0 with a duplicate could then not be salvaged at all.
 
-**Limit.** A backup of a *later* restore of the same file, such as a drill, has a longer range, as the cluster's own backups may. Only a surviving store contradicts it.
+We first thought that a *later* restore of the same file, such as a drill, could not be told apart, because its range is only longer. The sweep hit that case within 12 seeds. An inherited range no longer grows,
+and the cluster's own ends at its start position, so a longer one is foreign. **Limit:** if no disk has that position, only a surviving store contradicts a drill's backup.
 
 ## A repeated salvage
 

@@ -46,10 +46,9 @@ A Python model outside the tree ran 100,000 random histories of three partitions
 - An original id follows one target, and 0.3.0 recorded none. If a lost amendment had other targets, or is from that release, its kept targets stay active until their owner cancels them.
 - A log that has lost whole segments at its end, or whose end reads as zeros, looks current.
 - An old copy of a whole quorum looks current unless another shard contradicts it. The operator says so with `--lost`.
-- A listing's `after` is a bare position, so an old one among the kept plans cannot be told from a new one, and is accepted. Sessions and feed ids report the loss: a new feed id there carries the salvage's position.
 - A node that reaches no address of the successor, or runs an earlier release, does not hear it. Only the fenced majority stops it.
 
-A salvage stops if a lost block held a change of the configuration and a later change survives, or if a survivor predates an archive whose file is missing. Both need another source.
+Release 0.5.0 changed [what each input proves](salvage-sources.md), and [continues without a lost change or archive](bug-salvage-stops-without-change-or-archive.md).
 
 ## Tests
 

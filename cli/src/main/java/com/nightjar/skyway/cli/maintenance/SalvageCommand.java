@@ -70,6 +70,11 @@ public final class SalvageCommand implements Callable<Integer> {
   private Set<String> unreachableNodes = new TreeSet<>();
 
   @Option(
+      names = "--lost-archive",
+      description = "Continue although archived plans are missing, because their files are lost.")
+  private boolean isArchiveLost;
+
+  @Option(
       names = "--output",
       required = true,
       paramLabel = "FILE",
@@ -91,7 +96,8 @@ public final class SalvageCommand implements Callable<Integer> {
                 directories,
                 backupPaths,
                 lostNodes,
-                unreachableNodes),
+                unreachableNodes,
+                isArchiveLost),
             outputFile,
             message ->
                 spec.commandLine().getErr().printf("%s: %s%n", spec.qualifiedName(), message));

@@ -112,7 +112,12 @@ final class Disaster {
     SalvageReport report =
         Salvage.salvageCluster(
             new SalvageRequest(
-                clusterDirectory, dataDirectories, backupPaths, lostNodes, unreachableNodes),
+                clusterDirectory,
+                dataDirectories,
+                backupPaths,
+                lostNodes,
+                unreachableNodes,
+                /* isArchiveLost= */ false),
             file,
             _ -> {});
     SalvageResult result = new SalvageResult(report, new BackupFile(file));

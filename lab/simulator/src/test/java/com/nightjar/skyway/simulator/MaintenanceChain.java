@@ -67,6 +67,9 @@ final class MaintenanceChain {
   /** Targets that stay active beside a later version, as the report allows. */
   private final Set<PlanId> possiblyReplacedIds = new HashSet<>();
 
+  /** The changes of all clusters but those that a salvage has filed. */
+  private final Set<PlanId> sentChangeIds = new HashSet<>();
+
   private ModelCluster cluster;
   private boolean continuesChain;
   private int nameCount;
@@ -229,7 +232,8 @@ final class MaintenanceChain {
         default -> {}
       }
     }
-    List<Path> backups = new ArrayList<>(archives);
+    cluster.isArchiveLost = true;
+    List<Path> backups = new ArrayList<>(random.nextInt(4) > 0 ? archives : List.of());
     if (!chains.isEmpty() && random.nextInt(4) > 0) {
       backups.add(backupDirectory);
     }
@@ -292,7 +296,7 @@ final class MaintenanceChain {
       if (cluster.findPlan(plan.getId()) == null) {
         assertThat(
                 plan.getId().isChange()
-                    ? Configuration.Version.of(plan).reference().equals("salvage")
+                    ? !sentChangeIds.contains(plan.getId())
                     : filedIds.contains(plan.getId()))
             .as("the salvage has filed the unknown plan %s", plan.getId())
             .isTrue();
@@ -356,7 +360,8 @@ final class MaintenanceChain {
         for (ThrowingCallable check :
             List.<ThrowingCallable>of(
                 () -> lineage.requireRetained("session", plan.position()),
-                () -> FeedCursor.requireRetained(lineage, position, /* isFeed= */ true))) {
+                () ->
+                    FeedCursor.requireRetained(lineage, position, /* isSuffixRequired= */ true))) {
           assertThatThrownBy(check).hasFieldOrPropertyWithValue("code", ErrorCode.HISTORY_LOST);
         }
       }
@@ -365,6 +370,10 @@ final class MaintenanceChain {
 
   /** Resends every plan, which must book no flight twice and overload nothing. */
   private void continueWith(ModelCluster successor) {
+    cluster.listPlans().stream()
+        .filter(DecidedPlan::isAdmittedChange)
+        .filter(plan -> !Configuration.Version.of(plan).reference().startsWith("salvage"))
+        .forEach(plan -> sentChangeIds.add(plan.getId()));
     cluster = successor;
     continuesChain = false;
     for (Plan plan : sentPlans) {

@@ -80,6 +80,7 @@ final class ModelCluster {
   final Path dataRoot;
   final Clock clock;
   ClusterDirectory directory;
+  boolean isArchiveLost;
 
   /** The plans in position order. Those that a predecessor has archived are stubs. */
   private final Map<PlanId, DecidedPlan> plansById = new LinkedHashMap<>();
@@ -104,6 +105,10 @@ final class ModelCluster {
       var _ = restored.scanPlans(plan -> plansByPosition.put(plan.position(), plan));
       plansByPosition.values().forEach(this::addPlan);
       replayPlans();
+      // A node records its layout at its first start.
+      for (Path root : Directories.listDirectories(dataRoot, "*")) {
+        new NodeDirectory(root).writeDataLayouts(directory.getLayouts());
+      }
       try (StoredVerdicts stores = new StoredVerdicts(directory, dataRoot)) {
         for (int partition = 0;
             partition < directory.getShardMap().getPartitionCount();
@@ -173,7 +178,8 @@ final class ModelCluster {
             directory.getTopology().nodes().stream()
                 .map(Topology.Node::name)
                 .collect(Collectors.toSet()),
-            Set.of());
+            Set.of(),
+            isArchiveLost);
     return new SalvageResult(Salvage.salvageCluster(request, file, _ -> {}), new BackupFile(file));
   }
 

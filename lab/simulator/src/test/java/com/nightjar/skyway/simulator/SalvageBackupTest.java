@@ -5,17 +5,22 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.DamagedZones;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
 import com.nightjar.skyway.server.cluster.Lineage;
+import com.nightjar.skyway.server.cluster.NodeDirectory;
+import com.nightjar.skyway.server.cluster.StartPositions;
+import com.nightjar.skyway.server.maintenance.BackupChain;
 import com.nightjar.skyway.server.maintenance.BackupFile;
 import com.nightjar.skyway.storage.Directories;
 import java.io.IOException;
@@ -59,6 +64,23 @@ final class SalvageBackupTest {
     assertThat(result.findPlan(kept.getId())).isNotNull();
     assertThat(result.findPlan(lost.getId())).isNull();
     assertThat(result.report.damagedFiles()).singleElement().asString().contains("late", "restore");
+  }
+
+  @Test
+  void ignoresPlansOfLaterRestoreOfTheSameBackup() throws Exception {
+    Path backup = writeBackup("backup");
+    cluster.clock.unixMicros += 1_000_000;
+    ModelCluster successor =
+        cluster.restoreCluster(List.of(backup), directory.resolve("successor"), null);
+    new NodeDirectory(successor.dataRoot.resolve("r0-0"))
+        .writeStartPositions(StartPositions.createForShard(0, cluster.clock.createPosition()));
+    cluster.clock.unixMicros += TimeUnit.HOURS.toMicros(1);
+    cluster = cluster.restoreCluster(List.of(backup), directory.resolve("drill"), null);
+    DecidedPlan foreign = cluster.submitPlan(createFlight("drill", 0, 120, List.of()));
+    Path drillBackup = writeBackup("drill-backup");
+    cluster = successor;
+
+    assertThat(salvageCluster(drillBackup).findPlan(foreign.getId())).isNull();
   }
 
   @Test
@@ -126,6 +148,58 @@ final class SalvageBackupTest {
               cluster.restoreCluster(List.of(file), output, null).getRule().isActive(plan.getId()))
           .isTrue();
     }
+  }
+
+  @Test
+  void replacesLostChangeByPlaceholderUntilLaterInputHasIt() throws Exception {
+    cluster.changeConfiguration(DamagedZones.NONE, "lost");
+    Path full = writeBackup("full");
+    cluster.changeConfiguration(DamagedZones.NONE, "kept");
+    Path incremental = directory.resolve("incremental");
+    cluster.writeBackup(incremental, new BackupFile(full));
+
+    SalvageResult first = salvageCluster(incremental);
+    SalvageResult second =
+        cluster.salvageCluster(List.of(first.backup.getPath(), full), directory.resolve("second"));
+
+    assertThat(first.getConfiguration().listVersions())
+        .extracting(Configuration.Version::reference)
+        .containsExactly("salvage: lost change", "kept", "salvage");
+    assertThat(first.report.damagedFiles()).singleElement().asString().contains("version 1 of");
+    assertThat(second.getConfiguration().listVersions())
+        .extracting(Configuration.Version::reference)
+        .containsExactly("lost", "kept", "salvage");
+    var _ = cluster.restoreCluster(List.of(first.backup.getPath()), directory.resolve("new"), null);
+  }
+
+  @Test
+  void continuesWithoutArchiveOnceItIsStatedLost() throws Exception {
+    List<DecidedPlan> freezes = new ArrayList<>();
+    for (int metro : new int[] {0, 3}) {
+      Constraint freeze =
+          new Constraint.Freeze(
+              Window.createOpenEnded(ScriptedCluster.WINDOW.startNanos()),
+              CellSet.of(airspace.getCell(metro, 0)));
+      freezes.add(cluster.submitPlan(Plan.ofConstraints("city", "freeze", List.of(freeze))));
+    }
+    cluster.clock.unixMicros += TimeUnit.DAYS.toMicros(3);
+    cluster.archivePlans(directory.resolve("lost" + BackupChain.ARCHIVE_SUFFIX));
+    int shard = cluster.directory.getShardMap().getHomeShard(freezes.getFirst().getId());
+    cluster.writeStores(cluster.directory.getTopology().nodes().get(shard));
+    assertThatThrownBy(this::salvageCluster).hasMessageContaining("--lost-archive");
+    cluster.isArchiveLost = true;
+
+    SalvageResult result = salvageCluster();
+
+    ModelCluster successor =
+        cluster.restoreCluster(List.of(result.backup.getPath()), directory.resolve("new"), null);
+    assertThat(freezes)
+        .filteredOn(freeze -> successor.getRule().isActive(freeze.getId()))
+        .containsExactly(freezes.getFirst());
+    assertThat(successor.getRule().getConfiguration().getArchive().range())
+        .isEqualTo(result.backup.getBase().range());
+    assertThat(result.report.cut())
+        .isLessThan(Positions.formatPosition(freezes.getLast().position()));
   }
 
   @Test

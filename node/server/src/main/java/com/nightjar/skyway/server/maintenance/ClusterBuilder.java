@@ -365,7 +365,8 @@ public record ClusterBuilder(
                         !store
                             .getSummary(range.after())
                             .equals(store.getSummary(range.before())))));
-    lostRanges.removeAll(lineage.lostRanges());
+    // The history has such a range from its own restore, or as its first start has extended it.
+    lostRanges.removeIf(range -> lineage.lostRanges().stream().anyMatch(range::hasSameBackup));
     lostRanges.addAll(lineage.lostRanges());
     List<UUID> endedClusterIds = new ArrayList<>(predecessor.getOrigin().endedClusterIds());
     long cut = through;

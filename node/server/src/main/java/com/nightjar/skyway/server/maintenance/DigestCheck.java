@@ -36,7 +36,7 @@ public final class DigestCheck implements History.RecordVisitor {
     visitor.visitRecord(record);
   }
 
-  StateSummary getSummary() {
+  public StateSummary getSummary() {
     return summary;
   }
 

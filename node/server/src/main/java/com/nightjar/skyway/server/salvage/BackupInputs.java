@@ -28,6 +28,9 @@ final class BackupInputs {
   /** It reaches the chains in a directory of the backup script's directories. */
   private static final int MAX_DIRECTORY_DEPTH = 4;
 
+  /** A node that failed just after the first start may lack a later member's start position. */
+  private static final long START_POSITION_TOLERANCE = Positions.createPosition(60_000_000, 0);
+
   /** What one pass over a file has found. */
   private static final class Scan implements History.Visitor {
     long lastPlanPosition = Positions.ORIGIN;
@@ -52,9 +55,16 @@ final class BackupInputs {
 
   private final ClusterDirectory cluster;
   private final KnownLayouts layouts;
+  private final long startPosition;
   private final Consumer<String> onDamage;
 
-  BackupInputs(ClusterDirectory cluster, KnownLayouts layouts, Consumer<String> onDamage) {
+  /** {@code startPosition} is the lowest that a survivor has, or the origin. */
+  BackupInputs(
+      ClusterDirectory cluster,
+      KnownLayouts layouts,
+      long startPosition,
+      Consumer<String> onDamage) {
+    this.startPosition = startPosition;
     this.cluster = cluster;
     this.layouts = layouts;
     this.onDamage = onDamage;
@@ -118,7 +128,8 @@ final class BackupInputs {
           loss.state() instanceof SalvageState state
               ? state.lastPosition()
               : Math.max(loss.cut(), scan.lastUnfiledPosition);
-      return new EarlierSalvageSource(file, Math.min(through, lastPosition), loss, layouts);
+      return new EarlierSalvageSource(
+          file, Math.min(through, lastPosition), loss, layouts, cluster.getOrigin().position());
     }
     long forkPosition = findForkPosition(file, scan);
     if (forkPosition < through) {
@@ -149,24 +160,29 @@ final class BackupInputs {
     return forks.build().min().orElse(Long.MAX_VALUE);
   }
 
-  /**
-   * A cluster only extends its own range, so a shorter one is that of an earlier restore of the
-   * same backup. An inherited range may have been extended after the file was written.
-   */
   private long findForkPosition(BackupFile file, Scan scan, LostRange range) {
-    boolean endsAfterRange = file.getThrough() >= range.before();
     if (!(file.findLineage() instanceof Lineage lineage)) {
-      return endsAfterRange ? Long.MAX_VALUE : range.after();
+      return file.getThrough() >= range.before() ? Long.MAX_VALUE : range.after();
     }
-    boolean isInherited = range.before() != cluster.getOrigin().position();
     return lineage.lostRanges().stream()
         .filter(range::hasSameBackup)
-        .mapToLong(other ->
-            other.before() >= range.before() || (isInherited && endsAfterRange)
-                ? Long.MAX_VALUE
-                : range.keptThrough())
+        .mapToLong(other -> isSameRestore(other, range) ? Long.MAX_VALUE : range.keptThrough())
         .max()
         .orElse(isRestoredSalvage(file, scan, range) ? range.keptThrough() : range.after());
+  }
+
+  /**
+   * Two restores of one backup differ only in their ranges' end. Only the cluster's own range still
+   * grows.
+   */
+  private boolean isSameRestore(LostRange fileRange, LostRange ownRange) {
+    ClusterOrigin origin = cluster.getOrigin();
+    if (ownRange.before() != origin.position()) {
+      return origin.lostRanges().contains(fileRange);
+    }
+    return fileRange.before() >= ownRange.before()
+        && (startPosition == Positions.ORIGIN
+            || fileRange.before() <= startPosition + START_POSITION_TOLERANCE);
   }
 
   /**

@@ -1,6 +1,7 @@
 package com.nightjar.skyway.server.salvage;
 
 import com.nightjar.skyway.model.ArchivedRange;
+import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.PlanRecord;
 import com.nightjar.skyway.model.PlanStubs;
 import com.nightjar.skyway.model.PositionInterval;
@@ -68,9 +69,13 @@ class BackupSource implements PlanSource {
 
       @Override
       public List<PlanRecord> readPage() throws IOException {
-        List<PlanRecord> page = readPosition < through ? pages.readPage() : List.of();
-        readPosition = page.isEmpty() ? through : page.getLast().getPosition();
-        return page.stream().filter(record -> record.getPosition() <= through).toList();
+        List<PlanRecord> selected = List.of();
+        while (selected.isEmpty() && readPosition < through) {
+          List<PlanRecord> page = pages.readPage();
+          readPosition = page.isEmpty() ? through : page.getLast().getPosition();
+          selected = page.stream().filter(record -> isOwnPlan(record.decided())).toList();
+        }
+        return selected;
       }
 
       @Override
@@ -100,6 +105,11 @@ class BackupSource implements PlanSource {
         pages.visitRecords(filter);
       }
     }
+  }
+
+  /** Returns whether the cluster's history has the file's {@code plan}. */
+  boolean isOwnPlan(DecidedPlan plan) {
+    return plan.position() <= through;
   }
 
   @Override

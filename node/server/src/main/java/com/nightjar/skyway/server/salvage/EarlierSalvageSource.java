@@ -1,6 +1,7 @@
 package com.nightjar.skyway.server.salvage;
 
 import com.nightjar.skyway.membership.Layout;
+import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.PositionInterval;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.ShardMap;
@@ -21,12 +22,15 @@ final class EarlierSalvageSource extends BackupSource {
   private record KnownPositions(ShardMap shardMap, List<Long> positionsByPartition) {}
 
   private final long cut;
+  private final long originPosition;
   private final List<KnownPositions> knownPositions = new ArrayList<>();
   private final List<SalvageState.Attempt> attempts;
   private final Set<Long> openPositions;
 
-  EarlierSalvageSource(BackupFile file, long through, History.Loss loss, KnownLayouts layouts) {
+  EarlierSalvageSource(
+      BackupFile file, long through, History.Loss loss, KnownLayouts layouts, long originPosition) {
     super(file, through, /* isOwnHistory= */ true);
+    this.originPosition = originPosition;
     SalvageState state = loss.state();
     // The cut also rests on logs that counted as intact, so only release 0.4.0 needs it.
     cut = state == null ? loss.cut() : Positions.ORIGIN;
@@ -56,6 +60,13 @@ final class EarlierSalvageSource extends BackupSource {
   @Override
   public boolean hasOutcome(int zone, long position) {
     return super.hasOutcome(zone, position) && !openPositions.contains(position);
+  }
+
+  /** A later disk may have the change itself. A placeholder below the origin is inherited. */
+  @Override
+  boolean isOwnPlan(DecidedPlan plan) {
+    return super.isOwnPlan(plan)
+        && (plan.position() <= originPosition || !LostChanges.isPlaceholder(plan));
   }
 
   List<SalvageState.Attempt> listAttempts() {

@@ -11,7 +11,6 @@ import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Replacement;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Zones;
-import java.io.IOException;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -43,8 +42,10 @@ final class RetainedPlans {
   private final Map<PlanId, EncodedPlan> openPlansById = new HashMap<>();
 
   private final long maxAgeSeconds;
+  private final Airspace airspace;
 
   RetainedPlans(List<OpenAttempt> attempts, long lastPosition, Airspace airspace) {
+    this.airspace = airspace;
     maxAgeSeconds = ArchivedRange.MIN_AGE_SECONDS + airspace.getConfig().slotSeconds();
     evaluatedPositions.add(lastPosition);
     for (OpenAttempt attempt : attempts) {
@@ -124,19 +125,20 @@ final class RetainedPlans {
     return Zones.listPlanZones(plan.id(), plan.decodePlan(), targets, airspace);
   }
 
+  /** Returns the admitted changes, with {@link #listPlaceholders}. */
   List<DecidedPlan> listChanges() {
-    return List.copyOf(changesByPosition.values());
+    return LostChanges.addPlaceholders(changesByPosition.values(), airspace);
   }
 
-  Configuration createConfiguration() throws IOException {
-    try {
-      return new Configuration(listChanges().stream().map(Configuration.Version::of).toList());
-    } catch (IllegalArgumentException gap) {
-      throw new IOException(
-          "a change of the configuration is lost, and a later one survives (%s); supply a backup or another data directory"
-              .formatted(gap.getMessage()),
-          gap);
-    }
+  /** Returns the plans that stand in for lost changes. */
+  List<DecidedPlan> listPlaceholders() {
+    return listChanges().stream()
+        .filter(change -> !changesByPosition.containsKey(change.position()))
+        .toList();
+  }
+
+  Configuration createConfiguration() {
+    return new Configuration(listChanges().stream().map(Configuration.Version::of).toList());
   }
 
   private boolean hasEffect(DecidedPlan plan, long position) {

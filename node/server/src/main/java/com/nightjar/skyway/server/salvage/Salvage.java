@@ -5,16 +5,20 @@ import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.membership.Layout;
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.Archive;
 import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.ConfigurationChange;
+import com.nightjar.skyway.model.ConfigurationEdit;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.DamagedZones;
+import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Replacement;
+import com.nightjar.skyway.model.RetentionEdit;
 import com.nightjar.skyway.model.StateSummary;
 import com.nightjar.skyway.server.cluster.ClusterFileWriter;
 import com.nightjar.skyway.server.maintenance.BackupChain;
@@ -34,7 +38,7 @@ import java.util.stream.IntStream;
 
 /** Turns what survives of a cluster into a backup and a report. Equal inputs give equal outputs. */
 public final class Salvage {
-  private static final String OPERATOR = "authority";
+  static final String OPERATOR = "authority";
   private static final String REFERENCE = "salvage";
 
   private final SalvageRequest request;
@@ -45,8 +49,12 @@ public final class Salvage {
   private final Layout layout;
   private final Airspace airspace;
   private final long cut;
+  private final boolean lacksArchivedPlans;
   private final SalvagedHistory history;
   private final LaterVersions laterVersions;
+
+  /** The version of the configuration, with the changes that are filed so far. */
+  private long version;
 
   private Salvage(SalvageRequest request, Survivors survivors, Consumer<String> progress)
       throws IOException {
@@ -70,13 +78,15 @@ public final class Salvage {
             airspace,
             new History.Loss(request.cluster().getClusterId(), cut, reconstruction.createState()),
             progress);
-    if (knownPosition < history.getAfter()) {
+    lacksArchivedPlans = knownPosition < history.getAfter();
+    if (lacksArchivedPlans && !request.isArchiveLost()) {
       throw new IOException(
-          "the cluster has archived its plans through position %s, but a zone is known only through %s; add the archive directory with --backup"
+          "the cluster has archived its plans through position %s, but a zone is known only through %s; add the archive directory with --backup, or state with --lost-archive that it is lost"
               .formatted(
                   Positions.formatPosition(history.getAfter()),
                   Positions.formatPosition(knownPosition)));
     }
+    requireKnownArchive();
     laterVersions = new LaterVersions(reconstruction, coverage, history, cut);
   }
 
@@ -108,6 +118,24 @@ public final class Salvage {
     return Plan.ofCancellation(OPERATOR, REFERENCE, List.of(target));
   }
 
+  /**
+   * An archive change lists only the difference from the one before, which may be a lost change.
+   */
+  private void requireKnownArchive() throws IOException {
+    long archivePosition = history.getBase().removalPosition();
+    for (DecidedPlan placeholder : reconstruction.plans.listPlaceholders()) {
+      long number = Configuration.Version.of(placeholder).number();
+      if (placeholder.position() < archivePosition) {
+        throw new IOException(
+            "version %d of the configuration is lost, and a later archive may depend on it; supply a backup, the archive directory or another data directory"
+                .formatted(number));
+      }
+      survivors.damagedFiles.add(
+          "no input has version %d of the configuration, so its change must be repeated"
+              .formatted(number));
+    }
+  }
+
   private SalvageReport writeOutputs(Path backupFile) throws IOException {
     List<SalvageReport.Partition> partitions =
         IntStream.range(0, layout.shardMap().getPartitionCount())
@@ -127,6 +155,10 @@ public final class Salvage {
             .stream()
             .map(this::resolvePlanInDoubt)
             .toList();
+    version = reconstruction.plans.createConfiguration().getVersion();
+    if (lacksArchivedPlans && history.findReleaseOfLostPlans() instanceof RetentionEdit edit) {
+      history.extendArchive(edit, fileChange(edit, Archive.CHANGE_REFERENCE));
+    }
     boolean hasDamagedZones = recordDamage(newDamage);
     Function<StateSummary, SalvageReport> createReport =
         summary ->
@@ -246,19 +278,22 @@ public final class Salvage {
    * Adds to the zones that are still damaged from an earlier salvage, and returns whether there are
    * any.
    */
-  private boolean recordDamage(DamagedZones newDamage) throws IOException {
-    Configuration configuration = reconstruction.plans.createConfiguration();
-    DamagedZones damage = configuration.getDamagedZones();
-    long version = configuration.getVersion();
+  private boolean recordDamage(DamagedZones newDamage) {
+    DamagedZones damage = reconstruction.plans.createConfiguration().getDamagedZones();
     for (DamagedZones part : newDamage.splitReplacedPlans()) {
       DamagedZones next = damage.addZones(part);
       if (!next.equals(damage)) {
-        Plan change = new ConfigurationChange(version++, next).toPlan(OPERATOR, REFERENCE);
-        var _ = history.admitPlan(PlanCodec.encodePlan(change, airspace));
+        var _ = fileChange(next, REFERENCE);
       }
       damage = next;
     }
     return !damage.equals(DamagedZones.NONE);
+  }
+
+  /** Returns the position of the change. */
+  private long fileChange(ConfigurationEdit edit, String reference) {
+    Plan change = new ConfigurationChange(version++, edit).toPlan(OPERATOR, reference);
+    return history.admitPlan(PlanCodec.encodePlan(change, airspace));
   }
 
   private Instant getTime(long position) {

@@ -18,13 +18,15 @@ import java.util.stream.Stream;
  * @param lostNodes the nodes whose latest disks are lost, and which never run the cluster again. A
  *     supplied directory of such a node is an old copy
  * @param unreachableNodes the nodes whose latest disks are not supplied, and which may still run
+ * @param isArchiveLost whether archived plans may be missing, because no input has them
  */
 public record SalvageRequest(
     ClusterDirectory cluster,
     List<Path> dataDirectories,
     List<Path> backupPaths,
     Set<String> lostNodes,
-    Set<String> unreachableNodes) {
+    Set<String> unreachableNodes,
+    boolean isArchiveLost) {
 
   /** Returns whether the operator has stated that the latest disk of a node is not supplied. */
   boolean isMissing(String nodeName) {

@@ -1,10 +1,12 @@
 package com.nightjar.skyway.server.salvage;
 
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.ArchivedRange;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.Evidence;
 import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.RetentionEdit;
 import com.nightjar.skyway.model.StateSummary;
 import com.nightjar.skyway.model.Verdict;
 import com.nightjar.skyway.server.cluster.Lineage;
@@ -17,17 +19,19 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The stored plans, merged with those that the salvage has decided or filed. */
 final class SalvagedHistory implements History {
   private final Survivors survivors;
   private final Airspace airspace;
-  private final StoreBase base;
   private final Loss loss;
   private final long clockOffsetMicros;
   private final Consumer<String> progress;
   private final List<DecidedPlan> addedPlans;
+  private StoreBase base;
   private long lastPosition;
 
   SalvagedHistory(
@@ -43,6 +47,7 @@ final class SalvagedHistory implements History {
     this.progress = progress;
     base = StoreBase.of(reconstruction.plans.createConfiguration().getArchive());
     addedPlans = new ArrayList<>(reconstruction.replayedPlans);
+    addedPlans.addAll(reconstruction.plans.listPlaceholders());
     addedPlans.sort(Comparator.comparingLong(DecidedPlan::position));
     lastPosition = reconstruction.getLastPosition();
     clockOffsetMicros = reconstruction.getClockOffsetMicros();
@@ -76,6 +81,33 @@ final class SalvagedHistory implements History {
 
   private static long getNextPosition(long position) {
     return Positions.createPosition(Positions.getMicros(position) + 1, 0);
+  }
+
+  /**
+   * Returns the edit after which the archive keeps only plans that survive, or null if it does so
+   * already. An edit must extend the archive, so this one adds one position.
+   */
+  @Nullable RetentionEdit findReleaseOfLostPlans() throws IOException {
+    ArchivedRange range = base.range();
+    long through = range.through() + 1;
+    List<Long> keptPositions = new ArrayList<>();
+    DigestCheck check = new DigestCheck(plan -> keptPositions.add(plan.position()), base);
+    visitPlans(plan -> {
+      if (plan.position() <= through) {
+        check.visitPlan(plan);
+      }
+    });
+    return Set.copyOf(keptPositions).containsAll(range.keptPositions())
+        ? null
+        : RetentionEdit.of(
+            range,
+            new ArchivedRange(through, range.cutoffSeconds(), keptPositions),
+            check.getSummary());
+  }
+
+  /** Follows the admission of {@code edit} at {@code position}. */
+  void extendArchive(RetentionEdit edit, long position) {
+    base = new StoreBase(edit.applyTo(base.range()), position, edit.parseSummary());
   }
 
   /** Visits the plans above {@code after} that a store or backup has. */
@@ -130,19 +162,23 @@ final class SalvagedHistory implements History {
   @Override
   public StateSummary scanPlans(Visitor visitor) throws IOException {
     DigestCheck check = new DigestCheck(new ProgressVisitor("wrote", progress, visitor), base);
+    visitPlans(check);
+    return check.requireKeptPlans("the inputs");
+  }
+
+  private void visitPlans(Visitor visitor) throws IOException {
     Deque<DecidedPlan> remainingPlans = new ArrayDeque<>(addedPlans);
     survivors.merger.scanPlans(
         Positions.ORIGIN,
         plan -> {
           while (!remainingPlans.isEmpty()
               && remainingPlans.getFirst().position() < plan.position()) {
-            check.visitPlan(remainingPlans.removeFirst());
+            visitor.visitPlan(remainingPlans.removeFirst());
           }
-          check.visitPlan(plan);
+          visitor.visitPlan(plan);
         });
     for (DecidedPlan plan : remainingPlans) {
-      check.visitPlan(plan);
+      visitor.visitPlan(plan);
     }
-    return check.requireKeptPlans("the inputs");
   }
 }

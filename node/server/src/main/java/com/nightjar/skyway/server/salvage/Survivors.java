@@ -69,7 +69,11 @@ final class Survivors implements Closeable {
         logs.add(entry.getValue().combineLogs());
       }
       sources.addAll(
-          new BackupInputs(request.cluster(), layouts, damagedFiles::add)
+          new BackupInputs(
+                  request.cluster(),
+                  layouts,
+                  startPositions.findLowestPosition(),
+                  damagedFiles::add)
               .listSources(request.backupPaths(), progress));
       addOrigin();
     } catch (IOException | RuntimeException error) {

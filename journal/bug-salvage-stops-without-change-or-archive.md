@@ -1,0 +1,20 @@
+# A salvage stopped without a lost change or archive
+
+Reports: K16
+Status: partly fixed
+
+The project's reviews recorded two inputs for which a salvage gave no result at all, so the healthy shards' plans were lost too.
+
+| missing | fix |
+|---|---|
+| A change of the configuration, with a later one that survives | A placeholder that changes nothing takes its version, just below the later change, and the report names it. A repeated salvage drops it. |
+| An archive file that a survivor predates | With `--lost-archive` the salvage continues, and the cut lies inside the archive. If plans that the archive keeps are lost, it files an archive change that releases them. |
+
+The option is not the default, because the file usually exists, and the stubs of its plans would be lost without it.
+
+**What remains.** A salvage still stops if a later archive change follows the lost change. The lost one may be an archive change too, and the later lists only the difference, so lasting closures could be removed.
+The archive directory has that change, unless it is lost as well.
+
+**Tests.** `SalvageBackupTest`, which stopped with the old errors before; `MaintenanceChainTest` omits the archive in a quarter of its salvages.
+
+**Cost.** One more pass over the history with `--lost-archive`.

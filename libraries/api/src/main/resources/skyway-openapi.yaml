@@ -778,7 +778,7 @@ components:
     After:
       name: after
       in: query
-      description: A position. Without it the listing starts at the beginning.
+      description: A position, or the next_after of the previous page. Without it the listing starts at the beginning.
       schema: {type: string}
     Limit: {name: limit, in: query, description: The default with reference is 10000., schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
 

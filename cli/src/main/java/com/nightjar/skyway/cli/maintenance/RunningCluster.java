@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -105,23 +106,29 @@ final class RunningCluster implements History {
 
   /** Reads the plans page by page, as far as the caller consumes them. Some may be removed ones. */
   Stream<PlanRecord> streamRecords() {
+    long after = isIncremental() ? getAfter() : Positions.ORIGIN;
+    // Only a salvage's result may end in a lost range, and still be a prefix of the history.
+    long start =
+        previous != null && previous.findLoss() != null
+            ? client.getCluster().findListingStart(after)
+            : after;
     return Stream.iterate(
-            readPage(isIncremental() ? getAfter() : Positions.ORIGIN),
-            page -> !page.isEmpty(),
-            page -> readPage(page.getLast().getPosition()))
-        .flatMap(List::stream);
+            readPage(Positions.formatPosition(start)), Objects::nonNull, this::readNextPage)
+        .flatMap(page -> page.plans().stream())
+        .map(plan -> plan.toRecord(airspace))
+        .takeWhile(record -> record.getPosition() <= through)
+        .filter(record -> record.getPosition() > after);
   }
 
-  private List<PlanRecord> readPage(long after) {
-    String position = Positions.formatPosition(after);
-    ListingAnswer page =
-        after < getAfter()
-            ? client.listRetainedHistory(position, PAGE_SIZE)
-            : client.listHistory(position, PAGE_SIZE);
-    return page.plans().stream()
-        .map(plan -> plan.toRecord(airspace))
-        .filter(record -> record.getPosition() <= through)
-        .toList();
+  private @Nullable ListingAnswer readNextPage(ListingAnswer page) {
+    return page.nextAfter() instanceof String cursor ? readPage(cursor) : null;
+  }
+
+  private ListingAnswer readPage(String cursor) {
+    // A cursor starts with its position, and positions sort as text.
+    return cursor.compareTo(Positions.formatPosition(getAfter())) < 0
+        ? client.listRetainedHistory(cursor, PAGE_SIZE)
+        : client.listHistory(cursor, PAGE_SIZE);
   }
 
   private StoreBase readArchive() {

@@ -147,12 +147,16 @@ public final class OrderCommand implements Callable<Integer> {
       long maxCount,
       Consumer<DecidedPlan> consumer) {
     long count = 0;
-    String nextAfter = Positions.formatPosition(afterPosition);
+    String nextAfter =
+        Positions.formatPosition(client.getCluster().findListingStart(afterPosition));
     while (nextAfter != null) {
       ListingAnswer page = readPage.apply(nextAfter, PAGE_SIZE);
       for (ListedPlan listed : page.plans()) {
-        if (Positions.parsePosition("position", listed.position()) > throughPosition
-            || count++ == maxCount) {
+        long position = Positions.parsePosition("position", listed.position());
+        if (position <= afterPosition) {
+          continue;
+        }
+        if (position > throughPosition || count++ == maxCount) {
           return;
         }
         consumer.accept(listed.toDecidedPlan(client.getAirspace()));

@@ -17,10 +17,12 @@ import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.FreezeExit;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Reservation;
+import com.nightjar.skyway.model.RuleVersion;
 import com.nightjar.skyway.model.StateSummary;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.model.Zones;
@@ -97,12 +99,56 @@ final class SalvageTest {
           Files.write(directory.resolve("lost.json"), PlanWriter.DEFAULT.formatPlan(lost));
       runCommand(0, "submit", lostFile, clusterOption, "--no-session", "--resent");
       runCommand(0, "backup", clusterOption, "--output=" + directory.resolve("later-backup"));
+      runCommand(
+          0,
+          "backup",
+          clusterOption,
+          "--since=" + directory.resolve("salvaged"),
+          "--output=" + directory.resolve("incremental-backup"));
       assertThat(runCommand(0, "config", "show", clusterOption, "--no-session"))
           .contains("damaged zones: 1 former partition");
       runCommand(0, "config", "release-zones", clusterOption, "--no-session");
       assertThat(successor.client.submitPlan(conflictingPlan).status())
           .isEqualTo(PlanStatus.EXCLUDED);
       assertThat(successor.client.confirmClearance(kept.id()).cleared()).isTrue();
+    }
+  }
+
+  @Test
+  void airborneFlightReleasesAirspaceAndLeavesFreezeInDamagedZone() throws Exception {
+    ClusterDirectory source = createCluster(1, 2);
+    long damagedCell = findCell(source, 1);
+    long healthyCell = findCell(source, 0);
+    Plan flight = createFlight("flight", 3, healthyCell, damagedCell);
+    PlanId id;
+    try (TestCluster cluster = new TestCluster(directory, "")) {
+      id = cluster.client.submitPlan(flight).id();
+    }
+    Directories.deleteTree(directory.resolve("data/r0-1"));
+    runSalvage(0, "--lost=r0-1");
+
+    try (TestCluster successor = new TestCluster(restoreCluster(), "");
+        SkywayClient client =
+            SkywayClient.connect(
+                successor.clientConfig.withTimeouts(
+                    Duration.ofSeconds(2), Duration.ofSeconds(2)))) {
+      List<Reservation> rerouted =
+          List.of(
+              new Reservation(CellSet.of(damagedCell), 1, window),
+              new Reservation(CellSet.of(healthyCell), 4, window));
+      SubmitAnswer release =
+          successor.client.submitPlan(flight.withEffects(rerouted, List.of(), List.of(id)));
+      assertThat(release.status()).isEqualTo(PlanStatus.ADMITTED);
+
+      Plan climb =
+          flight.withEffects(
+              List.of(new Reservation(CellSet.of(damagedCell), 3, window)),
+              List.of(),
+              List.of(release.id()));
+      assertThatThrownBy(() -> client.submitPlan(climb)).hasMessageContaining("damaged zone");
+      FreezeExit exit = new FreezeExit(damagedCell, 0, window.startNanos());
+      Plan departure = climb.withOptions(new Plan.Options(RuleVersion.DEFAULT, exit, null, false));
+      assertThat(successor.client.submitPlan(departure).status()).isEqualTo(PlanStatus.ADMITTED);
     }
   }
 
@@ -219,7 +265,9 @@ final class SalvageTest {
 
     assertThat(client.readPlan(first.id()).position()).isEqualTo(first.position());
     assertThat(client.findPlans(plan.operator(), plan.reference())).hasSize(1);
-    assertThat(client.listPlans(first.position(), 10, false).plans())
+    assertThatThrownBy(() -> client.listPlans(first.position(), 10, false))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.HISTORY_LOST);
+    assertThat(client.listPlans(client.listPlans(null, 1, false).nextAfter(), 10, false).plans())
         .extracting(ListedPlan::id)
         .containsExactly(second.id());
     FeedEvent event = takeVerdict(client, Positions.formatPosition(Positions.ORIGIN));

@@ -47,14 +47,14 @@ public record ClusterAnswer(
   }
 
   /**
-   * Returns a position that a listing may start after. No plan lies between it and {@code
-   * position}.
+   * Returns the highest position, at most {@code position}, that a listing may start after. The
+   * caller skips the plans in between, which a salvage has kept.
    */
-  public long skipLostRanges(long position) {
+  public long findListingStart(long position) {
     for (PositionRange range : lostRanges) {
-      long before = Positions.parsePosition("before", range.before());
-      if (range.parseKeptThrough() < position && position < before) {
-        return skipLostRanges(before);
+      long after = Positions.parsePosition("after", range.after());
+      if (after < position && position < Positions.parsePosition("before", range.before())) {
+        return findListingStart(after);
       }
     }
     return position;

@@ -43,11 +43,16 @@ final class ListingReader {
   List<DecidedPlan> readPlans(long origin, long lastPosition) {
     long after;
     try (SkywayClient client = connectClient(0)) {
-      ListingAnswer firstPage = client.listHistory(Positions.formatPosition(origin), 1);
+      ListingAnswer firstPage =
+          client.listHistory(
+              Positions.formatPosition(client.getCluster().findListingStart(origin)), 1);
       if (firstPage.plans().isEmpty()) {
         return List.of();
       }
-      after = Positions.parsePosition("position", firstPage.plans().getFirst().position()) - 1;
+      after =
+          Math.max(
+              origin,
+              Positions.parsePosition("position", firstPage.plans().getFirst().position()) - 1);
     }
     long width = Math.max(1, (through - after) / RANGE_COUNT);
     List<CompletableFuture<List<DecidedPlan>>> ranges = new ArrayList<>();
@@ -66,23 +71,24 @@ final class ListingReader {
   private List<DecidedPlan> readRange(int rangeIndex, long after, long end) {
     List<DecidedPlan> plans = new ArrayList<>();
     try (SkywayClient client = connectClient(rangeIndex)) {
+      String cursor = Positions.formatPosition(client.getCluster().findListingStart(after));
       // A first page of one plan keeps an empty range cheap.
-      ListingAnswer page =
-          client.listHistory(
-              Positions.formatPosition(client.getCluster().skipLostRanges(after)), 1);
-      while (!page.plans().isEmpty()) {
+      for (int limit = 1; cursor != null; limit = PAGE_SIZE) {
+        ListingAnswer page = client.listHistory(cursor, limit);
         for (var listed : page.plans()) {
-          DecidedPlan plan = listed.toDecidedPlan(cluster.airspace());
-          if (plan.position() > end) {
+          long position = Positions.parsePosition("position", listed.position());
+          if (position > end) {
             return plans;
           }
-          plans.add(plan);
-          long count = planCount.incrementAndGet();
-          if (count % PROGRESS_INTERVAL_COUNT == 0) {
-            progress.accept("listed %d plans".formatted(count));
+          if (position > after) {
+            plans.add(listed.toDecidedPlan(cluster.airspace()));
+            long count = planCount.incrementAndGet();
+            if (count % PROGRESS_INTERVAL_COUNT == 0) {
+              progress.accept("listed %d plans".formatted(count));
+            }
           }
         }
-        page = client.listHistory(page.plans().getLast().position(), PAGE_SIZE);
+        cursor = page.nextAfter();
       }
     }
     return plans;

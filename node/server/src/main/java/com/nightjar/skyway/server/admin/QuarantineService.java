@@ -84,7 +84,10 @@ public final class QuarantineService {
                         .toList();
                 List<ListedPlan> open = new MappedList<>(indexes, listing.plans()::get);
                 String nextAfter =
-                    open.size() == page.limit() ? open.getLast().position() : listing.nextAfter();
+                    open.size() == page.limit()
+                        ? listings.formatCursor(
+                            Positions.parsePosition("position", open.getLast().position()))
+                        : listing.nextAfter();
                 return open.isEmpty() && nextAfter != null
                     ? listQueue(context, PageRequest.parsePage(nextAfter, page.limit()))
                     : CompletableFuture.completedFuture(

@@ -20,6 +20,9 @@ import java.util.UUID;
  */
 public record Lineage(
     UUID sessionKey, List<LostRange> lostRanges, List<LostRange> ambiguousRanges) {
+  /** In a cursor, it precedes the {@link #findSalvagePosition} of the cursor's position. */
+  public static final String CURSOR_SEPARATOR = "~";
+
   public Lineage(UUID sessionKey, List<LostRange> lostRanges) {
     this(sessionKey, lostRanges, List.of());
   }

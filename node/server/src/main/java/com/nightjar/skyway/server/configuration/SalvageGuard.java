@@ -1,14 +1,20 @@
 package com.nightjar.skyway.server.configuration;
 
+import com.nightjar.skyway.api.Consistency;
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.DamagedZones;
+import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.FilingDeadline;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanIdentity;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.Zones;
 import com.nightjar.skyway.replica.NodeStatus;
 import com.nightjar.skyway.replica.ReadBound;
@@ -17,7 +23,9 @@ import com.nightjar.skyway.server.request.RemovedPlans;
 import com.nightjar.skyway.server.request.ReplicaCalls;
 import com.nightjar.skyway.server.request.RequestContext;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,8 +50,8 @@ public final class SalvageGuard {
   }
 
   /**
-   * Refuses a lost plan of which a later version is kept, and a new ordinary flight in a damaged
-   * zone. It returns null if {@code plan} needs no check.
+   * Refuses a lost plan of which a later version is kept, and new airspace for an ordinary flight
+   * in a damaged zone. It returns null if {@code plan} needs no check.
    */
   public @Nullable CompletableFuture<?> startFilingCheck(
       RequestContext context, Plan plan, EncodedPlan encoded) {
@@ -66,12 +74,57 @@ public final class SalvageGuard {
             context,
             PlanIdentity.listLookupIds(encoded, config.layouts().getAirspace()),
             ReadBound.ofSession(context.session()))
-        .thenAccept(saved -> {
-          if (saved.isEmpty() && mayBeDamaged(encoded.id(), plan)) {
-            throw createRefusal(
-                "only emergencies and lost flights, sent with resent=true, are filed there");
-          }
-        });
+        .thenCompose(saved ->
+            saved.isEmpty() && mayBeDamaged(encoded.id(), plan)
+                ? checkAmendment(context, plan)
+                : CompletableFuture.completedFuture(null));
+  }
+
+  /** A saved flight may leave a freeze, and keep what it holds in the damaged zones. */
+  private CompletableFuture<Void> checkAmendment(RequestContext context, Plan plan) {
+    if (plan.replaces().isEmpty()) {
+      throw createFilingRefusal();
+    }
+    // The exit is later checked against the targets, like any other.
+    if (plan.options().exit() != null) {
+      return CompletableFuture.completedFuture(null);
+    }
+    CompletableFuture<Map<PlanId, DecidedPlan>> targetsById =
+        calls.readDecidedPlans(
+            context, plan.replaces(), context.withConsistency(Consistency.LATEST).getBound());
+    calls.flushRequests();
+    return targetsById.thenAccept(targets -> {
+      targets.values().forEach(context.caller()::authorizeReplacing);
+      List<Plan> held =
+          targets.values().stream().map(target -> target.plan().decodePlan()).toList();
+      Airspace airspace = config.layouts().getAirspace();
+      if (FilingDeadline.findNewFlightWindow(selectDamagedCells(plan, airspace), held, airspace)
+          != null) {
+        throw createFilingRefusal();
+      }
+    });
+  }
+
+  /** Returns {@code plan} with only the cells that lie in a damaged zone or corridor network. */
+  private Plan selectDamagedCells(Plan plan, Airspace airspace) {
+    DamagedZones damage = getRestoredConfiguration().getDamagedZones();
+    LongPredicate isDamaged =
+        cell ->
+            damage.containsZone(Zones.getCellZone(cell))
+                || airspace.listCorridors(cell).stream()
+                    .anyMatch(corridor ->
+                        damage.containsZone(Zones.getNetworkZone(corridor.networkIndex())));
+    return plan.withEffects(
+        plan.reservations().stream()
+            .map(reservation ->
+                new Reservation(
+                    CellSet.of(reservation.cells().stream().filter(isDamaged).toArray()),
+                    reservation.layerMask(),
+                    reservation.window()))
+            .filter(reservation -> reservation.cells().size() > 0)
+            .toList(),
+        List.of(),
+        plan.replaces());
   }
 
   /** It follows a read, so that this node has the configuration of the cluster's origin. */
@@ -95,6 +148,11 @@ public final class SalvageGuard {
         && !plan.reservations().isEmpty()
         && IntStream.of(Zones.listPlanZones(id, plan, List.of(), config.layouts().getAirspace()))
             .anyMatch(damage::containsZone);
+  }
+
+  private static RequestException createFilingRefusal() {
+    return createRefusal(
+        "only emergencies, exits and lost flights, sent with resent=true, get new airspace there");
   }
 
   private static RequestException createRefusal(String consequence) {

@@ -113,7 +113,10 @@ final class CallStarter {
           Lineage lineage = services.config().lineage();
           lineage.requireRetained("session", context.session());
           FeedCursor.requireRetained(
-              lineage, CommonFields.findAfter(request), request instanceof SkywayProto.FeedRequest);
+              lineage,
+              CommonFields.findAfter(request),
+              request instanceof SkywayProto.FeedRequest
+                  || FeedCursor.hasListingSuffix(services.config()));
           MessageContent content = new MessageContent(request, isSubmission);
           Supplier<CompletableFuture<T>> start = () -> operation.apply(context);
           Supplier<CompletableFuture<T>> call =

@@ -268,8 +268,14 @@ final class Router {
   private void requireRetained(Request request, long session) {
     Lineage lineage = services.config().lineage();
     lineage.requireRetained("Skyway-Session", session);
-    FeedCursor.requireRetained(
-        lineage, Endpoints.findAfter(request), request.target().route() == Route.GET_FEED);
+    Route route = request.target().route();
+    // The stubs are read for a backup, from positions that its writer computes.
+    if (route != Route.LIST_STUBS && Endpoints.findAfter(request) instanceof String after) {
+      FeedCursor.requireRetained(
+          lineage,
+          after,
+          route == Route.GET_FEED || FeedCursor.hasListingSuffix(services.config()));
+    }
   }
 
   private CompletableFuture<Response> guardRequest(

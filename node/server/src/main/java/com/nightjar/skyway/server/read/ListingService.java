@@ -32,6 +32,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -63,11 +64,24 @@ public final class ListingService {
   private final Supplier<Airspace> airspace;
   private final ReplicaCalls replica;
   private final Disclosure disclosure;
+  private final LongFunction<String> cursorFormatter;
 
+  /** Creates the service of a cluster that no salvage has preceded. */
   public ListingService(Supplier<Airspace> airspace, ReplicaCalls replica) {
+    this(airspace, replica, Positions::formatPosition);
+  }
+
+  public ListingService(
+      Supplier<Airspace> airspace, ReplicaCalls replica, LongFunction<String> cursorFormatter) {
+    this.cursorFormatter = cursorFormatter;
     this.airspace = airspace;
     this.replica = replica;
     disclosure = new Disclosure(airspace, replica);
+  }
+
+  /** Returns the {@code next_after} of a page that ends at {@code position}. */
+  public String formatCursor(long position) {
+    return cursorFormatter.apply(position);
   }
 
   /** Lists the plans that the caller may read and that meet the criteria. */
@@ -315,8 +329,7 @@ public final class ListingService {
     CompletableFuture<ListingAnswer> createResponse(
         long through, boolean isComplete, @Nullable String archivedThrough) {
       context.reserveResponse(retainedBytes + BUFFER_FACTOR * maxRecordBytes);
-      String nextAfter =
-          isComplete ? null : Positions.formatPosition(records.getLast().getPosition());
+      String nextAfter = isComplete ? null : formatCursor(records.getLast().getPosition());
       return disclosure
           .redactRecords(context, records)
           .thenApply(redacted ->

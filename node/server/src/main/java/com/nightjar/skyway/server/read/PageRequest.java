@@ -2,6 +2,7 @@ package com.nightjar.skyway.server.read;
 
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.server.cluster.Lineage;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +28,7 @@ public record PageRequest(long after, int limit, boolean omitsArchived) {
     return new PageRequest(
         after == null || after.isEmpty()
             ? Positions.ORIGIN
-            : Positions.parsePosition("after", after),
+            : Positions.parsePosition("after", after.split(Lineage.CURSOR_SEPARATOR, 2)[0]),
         (int) limit);
   }
 }

@@ -15,6 +15,7 @@ import com.nightjar.skyway.server.closure.ZoneSyncService;
 import com.nightjar.skyway.server.configuration.ApiConfig;
 import com.nightjar.skyway.server.configuration.ConfigurationService;
 import com.nightjar.skyway.server.configuration.SalvageGuard;
+import com.nightjar.skyway.server.feed.FeedCursor;
 import com.nightjar.skyway.server.feed.FeedService;
 import com.nightjar.skyway.server.filing.PlanService;
 import com.nightjar.skyway.server.filing.SubmissionMetrics;
@@ -132,7 +133,9 @@ public record ApiServices(
             config.layouts(),
             usage.getTraffic(),
             registry);
-    ListingService listings = new ListingService(airspace, calls);
+    ListingService listings =
+        new ListingService(
+            airspace, calls, position -> FeedCursor.formatListingCursor(position, config));
     SubmissionMetrics submissions = new SubmissionMetrics(registry);
     ReadService reads = new ReadService(salvage, airspace, config, calls, configurations, analyses);
     FlightService flights =

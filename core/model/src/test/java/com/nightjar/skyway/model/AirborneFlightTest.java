@@ -119,6 +119,16 @@ class AirborneFlightTest {
         .hasMessageContaining("wholly ended");
   }
 
+  /** Expects the known issue long-delay-frees-airborne-route. */
+  @Test
+  void delayAboveTimeFlownReservesNothingUntilNewTakeOff() {
+    assertThat(
+            createAmendments(FLIGHT, 2)
+                .shiftFlight("route", Duration.ofMinutes(5))
+                .findFlightStartNanos())
+        .isEqualTo(getNanos(5));
+  }
+
   @Test
   void amendmentOfSilentFlightStatesLowestNoise() {
     Plan silent =

@@ -68,6 +68,13 @@ class AttributeCheckTest {
     assertThat(fixture.importText(createRoute(name))).hasSize(1);
   }
 
+  /** Expects the known issue import-ignores-unknown-attribute. This Turkish name means "hold". */
+  @Test
+  void ignoresHoldInUnknownLanguage() throws IOException {
+    assertThat(fixture.importTriples(createRoute("bekleme")))
+        .isEqualTo(fixture.importTriples(createRoute("id")));
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"Wait Time", "Orbit Radius", "CruiseSpeed"})
   void checksEachWordOfACsvColumn(String name) throws IOException {

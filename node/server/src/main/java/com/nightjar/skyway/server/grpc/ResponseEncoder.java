@@ -40,7 +40,8 @@ final class ResponseEncoder {
                 answer.position(),
                 answer.conflict(),
                 answer.replacedBy())
-            .setSession(answer.session());
+            .setSession(answer.session())
+            .setClosedIsComplete(answer.closed() != null);
     setIfPresent(answer.current(), id -> builder.setCurrent(id.toString()));
     setIfPresent(
         answer.closed(),

@@ -223,8 +223,8 @@ paths:
       summary: Confirms with a majority that a flight may take off now.
       description: >-
         It reflects every plan acknowledged before the request. An emergency is cleared despite the entries of closed
-        without binds_emergencies. The answer is 503 while a withdrawal is undecided, and for 10 s after valid_from
-        while positions lag after a downtime.
+        without binds_emergencies. The answer is 503 while a withdrawal is undecided, while the nodes' clocks dispute
+        the time, and for 10 s after a leg's valid_from while positions lag after a downtime.
       parameters:
         - $ref: "#/components/parameters/Id"
         - $ref: "#/components/parameters/Session"
@@ -244,8 +244,8 @@ paths:
         cancellation. After an exclusion, a later as_of tries again. With starts_in_air, coordinates take a time margin
         of at most 30 s.
 
-        These changes get 400 unless they are saved: an as_of in the future; a shift or diversion whose as_of precedes a
-        valid_from that has passed; a new take-off whose first cell or layer has passed; an advance above the time flown
+        These changes get 400 unless they are saved: an as_of in the future; a shift or diversion whose as_of precedes any
+        leg's valid_from that has passed; a new take-off whose first cell or layer has passed; an advance above the time flown
         since the take-off or the last amendment; a delay above the time flown since a diversion in the air; a
         diversion whose first slot of new airspace ended over a minute ago; and a diversion whose as_of precedes a
         take-off that has passed, once its own first slot has begun.
@@ -924,8 +924,7 @@ components:
     Exit:
       description: >-
         Lets an amendment of an airborne flight leave the freezes over this cell, layer and time. A target with at least
-        the plan's units must reserve that position, and the time is at most 30 s ahead. An emergency need not repeat
-        its target's exit.
+        the plan's units must reserve that position, and the time is at most 30 s ahead.
       type: object
       additionalProperties: false
       required: [cell, layer, time]

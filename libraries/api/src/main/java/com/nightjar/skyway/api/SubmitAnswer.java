@@ -1,5 +1,6 @@
 package com.nightjar.skyway.api;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.nightjar.skyway.model.PlanId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *     read it
  * @param closed the closures that an active emergency crosses; null for other plans, and if they
  *     could not be read in time
+ * @param hasUnreadClosures whether the node could not read them, for formats without absent lists
  */
 public record SubmitAnswer(
     PlanId id,
@@ -25,7 +27,8 @@ public record SubmitAnswer(
     @Nullable PlanId replacedBy,
     @Nullable PlanId current,
     @Nullable PlanId originalId,
-    @Nullable List<ClosedArea> closed) {
+    @Nullable List<ClosedArea> closed,
+    @JsonIgnore boolean hasUnreadClosures) {
   /** Creates an answer without {@code closed}. */
   public SubmitAnswer(
       PlanId id,
@@ -37,7 +40,18 @@ public record SubmitAnswer(
       @Nullable PlanId replacedBy,
       @Nullable PlanId current,
       @Nullable PlanId originalId) {
-    this(id, status, active, position, session, conflict, replacedBy, current, originalId, null);
+    this(
+        id,
+        status,
+        active,
+        position,
+        session,
+        conflict,
+        replacedBy,
+        current,
+        originalId,
+        null,
+        false);
   }
 
   /** Creates the answer for a first version that has no replacement. */
@@ -61,6 +75,31 @@ public record SubmitAnswer(
 
   public SubmitAnswer withClosures(List<ClosedArea> closures) {
     return new SubmitAnswer(
-        id, status, active, position, session, conflict, replacedBy, current, originalId, closures);
+        id,
+        status,
+        active,
+        position,
+        session,
+        conflict,
+        replacedBy,
+        current,
+        originalId,
+        closures,
+        false);
+  }
+
+  public SubmitAnswer withUnreadClosures() {
+    return new SubmitAnswer(
+        id,
+        status,
+        active,
+        position,
+        session,
+        conflict,
+        replacedBy,
+        current,
+        originalId,
+        null,
+        true);
   }
 }

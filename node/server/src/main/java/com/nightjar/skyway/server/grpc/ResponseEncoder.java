@@ -41,7 +41,7 @@ final class ResponseEncoder {
                 answer.conflict(),
                 answer.replacedBy())
             .setSession(answer.session())
-            .setClosedIsComplete(answer.closed() != null);
+            .setClosedIsUnknown(answer.hasUnreadClosures());
     setIfPresent(answer.current(), id -> builder.setCurrent(id.toString()));
     setIfPresent(
         answer.closed(),

@@ -8,12 +8,15 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.google.protobuf.UnknownFieldSet;
 import com.nightjar.skyway.model.Cells;
+import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.OccupancyEntry;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanAnnotations;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.server.grpc.v1.SkywayGrpc;
 import com.nightjar.skyway.server.grpc.v1.SkywayProto;
 import com.nightjar.skyway.server.http.TestServer;
@@ -107,6 +110,23 @@ class GrpcApiTest {
         .hasSameElementsAs(PlanEncoder.encodePlan(plan).getConstraintsList());
     assertThat(Positions.formatPosition(server.getReplica().getLastSession()))
         .isEqualTo(verdict.getSession());
+  }
+
+  @Test
+  void separatesUnreadClosuresFromNone() {
+    SkywayProto.SubmitRequest emergency =
+        createSubmission(TestServer.createFullPlan("faa")).build();
+    assertThat(authority.submitPlan(emergency).getClosedIsUnknown()).isFalse();
+
+    server
+        .getReplica()
+        .interceptQueries((query, _) -> {
+          if (query instanceof Query.ActivePlans) {
+            throw new RequestException(ErrorCode.UNAVAILABLE, "no majority");
+          }
+        });
+
+    assertThat(authority.submitPlan(emergency).getClosedIsUnknown()).isTrue();
   }
 
   @Test

@@ -179,7 +179,7 @@ public final class SerialReplica implements ReplicaService, AutoCloseable {
   }
 
   /** Like {@link #interceptSubmissions}, for queries. */
-  void interceptQueries(BiConsumer<Query<?>, ReadBound> newInterceptor) {
+  public void interceptQueries(BiConsumer<Query<?>, ReadBound> newInterceptor) {
     queryInterceptor = newInterceptor;
   }
 

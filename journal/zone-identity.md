@@ -40,6 +40,17 @@ Only the last was built; the others are reasoned.
 - A feature with both a name and an id stores only the name. If the publisher changes that and the outline at once, the zone loses its exemptions, with a warning.
 - While a zone takes over cells of another changed zone, its exemptions lapse between two plans, or until an interrupted run is repeated.
 - A zone that gains a part gets that part's exemptions after the other parts' replacements. A revocation between the two misses it.
+- A new zone's closure has no target. If another sync adds and cancels that zone between this one's read and its plan, the zone closes again, which is the safe side.
+
+## Cost
+
+`POST /v1/zones/sync` at one node, in three alternating runs on a loaded machine, in ms. An unchanged file has the median of 7 calls.
+
+| file | 0.4.0 | now |
+|---|---|---|
+| 1,200 new zones | 3,842, 2,507, 4,564 | 5,154, 2,795, 3,856 |
+| the same, unchanged | 459, 300, 472 | 470, 368, 459 |
+| one unchanged zone | 29, 27, 25 | 21, 30, 33 |
 
 ## Sweep
 

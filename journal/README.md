@@ -2,7 +2,7 @@
 
 One file for each design decision: the problem, the options with their numbers, and what failed. The figures are those of the
 time; the [manual](../README.md#documentation) describes today's product. Each `bug-NAME.md` records a bug: its finder, cause, fix, test and cost.
-Its `Reports` line names each report by its tester's area and number; `known` marks one from this journal. `grep -L 'Status: fixed' bug-*` lists the open ones.
+Its `Reports` line names each report by its tester's area and number; `known` and `K` mark one from this journal, `v4` one of the reports on release 0.4.0, and `v5` a later one. `grep -L 'Status: fixed' bug-*` lists the open ones.
 A bug file names the code and tests of its time; its scripts are in `lab/known-bugs` at commit 9e396532. [remainders](remainders.md) says what became of each case that a fix left open.
 [targets](targets.md) puts each target of release 0.4.0 beside its measured figure.
 The two `recovery-model-*.patch` files are separate changes to the C++ model of one stream, which is outside the tree. Apply one with `patch -p1`, and run its `run.sh`.
@@ -90,6 +90,7 @@ The two `recovery-model-*.patch` files are separate changes to the C++ model of 
 | | [id-runs](id-runs.md) | Why are ids kept outside RocksDB too, and terms still written at once? |
 | | [maintenance](maintenance.md) | Why do restore and reshard build a new cluster? |
 | | [salvage](salvage.md) | What replaces the forced recovery, and what can it still lose? |
+| | [salvage-sources](salvage-sources.md) | What does each input of a salvage prove? |
 | | [stored-identity](stored-identity.md) | How are foreign or missing files recognized? |
 | | [retention](retention.md) | When was a plan filed, and how are old plans archived? |
 | Interfaces | [http-api](http-api.md) | What does a request cost? |
@@ -104,6 +105,9 @@ The two `recovery-model-*.patch` files are separate changes to the C++ model of 
 | | [amend-call](amend-call.md) | How is a flight changed exactly once? |
 | | [hub-scheduling](hub-scheduling.md) | How do 200 orders share one hub? |
 | | [zone-sync](zone-sync.md) | How do closures follow a publisher's file? |
+| | [zone-identity](zone-identity.md) | Which zone of a new file is which stored closure? |
+| | [closure-leases](closure-leases.md) | How does a first closure depend on what it has read? |
+| | [request-deadlines](request-deadlines.md) | Why does a deadline travel as a position, and how do clients learn the time? |
 | | [python-client](python-client.md) | What should a client in another language consist of? |
 | | [permits](permits.md) | Who may fly in a closure? |
 | | [daily-calls](daily-calls.md) | How are alternatives found, and flights that can wait filed? |

@@ -37,6 +37,8 @@ public final class BufferBudget {
   private final SharedQuota requestShares =
       SharedQuota.createWithReserve("bytes of large requests", MAX_REQUEST_BYTES);
   private final MemoryBudget requests = new MemoryBudget("request bodies", MAX_REQUEST_BYTES);
+  private final SharedQuota expansionQuota =
+      SharedQuota.createWithReserve("bytes of cells under requests' H3 parents", MAX_REQUEST_BYTES);
   private final SharedQuota windowQuota =
       SharedQuota.createWithReserve(
           "bytes of flow-control windows of SubmitPlans calls", 256L << 20);
@@ -62,6 +64,11 @@ public final class BufferBudget {
           MAX_RESPONSE_BYTES >> 20);
     }
     return answerQuota.reserveAmount(account, byteCount);
+  }
+
+  /** Reserves expanded cells. Returns the action that releases them, to be run once. */
+  public Runnable reserveExpansion(String account, long cellCount) {
+    return expansionQuota.reserveAmount(account, Long.BYTES * cellCount);
   }
 
   /** Returns the action that releases the reservation, or null if the window must stay small. */

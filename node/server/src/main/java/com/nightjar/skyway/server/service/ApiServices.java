@@ -40,6 +40,10 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.concurrent.CompletableFuture;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.LongConsumer;
+import com.nightjar.skyway.server.request.RequestContext;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -205,21 +209,29 @@ public record ApiServices(
 
   /**
    * Starts a request above {@link #MAX_INLINE_REQUEST_BYTES} on the workers. {@code byteCount} is
-   * what admission has charged for.
+   * what admission has charged for. The cells under its H3 parents are reserved until it ends.
    */
   public <T> CompletableFuture<T> startLargeRequest(
       Caller caller,
       boolean isSubmission,
       int byteCount,
       Supplier<CompletableFuture<T>> operation) {
-    return workers.startOperation(() -> {
-      try {
-        return CellExpander.observeExpansions(
-            cellCount -> admission.chargeExpansion(caller, cellCount, isSubmission), operation);
-      } finally {
-        admission.finishParsing(caller, byteCount);
-      }
-    });
+    Queue<Runnable> releases = new ConcurrentLinkedQueue<>();
+    LongConsumer chargeExpansion =
+        cellCount -> {
+          releases.add(bufferBudget.reserveExpansion(RequestContext.getAccount(caller), cellCount));
+          admission.chargeExpansion(caller, cellCount, isSubmission);
+        };
+    CompletableFuture<T> result =
+        workers.startOperation(() -> {
+          try {
+            return CellExpander.observeExpansions(chargeExpansion, operation);
+          } finally {
+            admission.finishParsing(caller, byteCount);
+          }
+        });
+    var _ = result.whenComplete((_, _) -> releases.forEach(Runnable::run));
+    return result;
   }
 
   @Override

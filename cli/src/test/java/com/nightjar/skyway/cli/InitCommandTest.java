@@ -102,7 +102,7 @@ final class InitCommandTest {
   @ParameterizedTest
   @CsvSource({
     "airspace.json, '\"default_capacity\": 4', '\"default_capacity\": 3', could change verdicts",
-    "cluster.json, '\"format_version\":5', '\"format_version\":6', format_version is 6",
+    "cluster.json, '\"format_version\":6', '\"format_version\":7', format_version is 7",
   })
   void nodeRefusesEditedCluster(String fileName, String original, String edited, String message)
       throws IOException {

@@ -155,6 +155,7 @@ def test_ca_replacement_includes_the_new_node_of_an_interrupted_layout_change() 
         )
 
 
+@pytest.mark.needs_idle_cores
 def test_renewal_extends_an_expiring_ca_and_keeps_api_names() -> None:
     options = {"init_options": ["--api-names=skyway.test"], "clock_offset_seconds": -3647 * DAY_SECONDS}
     with Cluster(region_count=1, is_secure=True, auto_start=False, **options) as cluster:

@@ -136,4 +136,5 @@ The two `recovery-model-*.patch` files are separate changes to the C++ model of 
 | | [checker-review](checker-review.md) | Are the changed checkers and fault tests as strict as before? |
 | | [promise-check](promise-check.md) | Does an independent black-box check find a broken promise? |
 | | [reproductions](reproductions.md) | Did a redesign bring a bug back, and does the data of every release still open? |
+| | [open-reports](open-reports.md) | Which reproduced faults of 0.4.0 have no attempted fix yet? |
 | | [ci-time](ci-time.md) | Where does the CI spend its time, and what shortened it? |

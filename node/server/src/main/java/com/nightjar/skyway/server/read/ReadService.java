@@ -239,11 +239,10 @@ public final class ReadService {
     Map<PlanId, PlanState> stateById = new ConcurrentHashMap<>();
     AtomicLong byteCount = new AtomicLong();
     return replica
-        .visitDecidedPlans(
+        .visitNamedPlans(
             context,
             Explainer.listRelatedIds(decided),
             bound,
-            /* isContinuation= */ true,
             plan -> {
               context.reserveResponse(byteCount.addAndGet(plan.plan().content().length));
               stateById.put(plan.getId(), new PlanState(plan, null));

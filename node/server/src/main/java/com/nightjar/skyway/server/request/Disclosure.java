@@ -93,7 +93,7 @@ public final class Disclosure {
     List<PlanId> ids = List.of(replacedBy);
     ReadBound bound = new ReadBound(Positions.ORIGIN, ReadBound.Mode.LATEST);
     return findVisibleIds(
-            context, ids, visitor -> replica.visitReplacements(context, ids, bound, visitor))
+            context, ids, visitor -> replica.visitNamedPlans(context, ids, bound, visitor))
         .<@Nullable PlanId>thenApply(
             isVisible -> isVisible.test(replacedBy) ? replacedBy : PlanId.REDACTED);
   }
@@ -114,7 +114,7 @@ public final class Disclosure {
         ReadBound.ofSession(
             replacements.stream().mapToLong(Replacement::position).max().orElseThrow());
     return findVisibleIds(
-        context, ids, visitor -> replica.visitReplacements(context, ids, bound, visitor));
+        context, ids, visitor -> replica.visitNamedPlans(context, ids, bound, visitor));
   }
 
   private CompletableFuture<Predicate<PlanId>> findVisibleMembers(
@@ -132,9 +132,7 @@ public final class Disclosure {
     return findVisibleIds(
         context,
         ids,
-        visitor ->
-            replica.visitDecidedPlans(
-                context, ids, ReadBound.ofSession(position), /* isContinuation= */ true, visitor));
+        visitor -> replica.visitNamedPlans(context, ids, ReadBound.ofSession(position), visitor));
   }
 
   private CompletableFuture<Predicate<PlanId>> findVisibleIds(

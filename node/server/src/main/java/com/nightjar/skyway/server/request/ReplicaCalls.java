@@ -408,10 +408,10 @@ public final class ReplicaCalls {
   }
 
   /**
-   * Visits the plans that a read has named as replacements. The partition that named one stores it,
-   * so a home partition that lags is awaited only if that has failed too.
+   * Visits the plans that a read has named, as replacements or in a core. The partition that named
+   * one stores it, so a home partition that lags is awaited only if that has failed too.
    */
-  CompletableFuture<?> visitReplacements(
+  public CompletableFuture<?> visitNamedPlans(
       RequestContext context, List<PlanId> ids, ReadBound bound, Consumer<DecidedPlan> visitor) {
     Set<PlanId> missingIds = ConcurrentHashMap.newKeySet();
     missingIds.addAll(ids);

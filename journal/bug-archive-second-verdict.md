@@ -34,4 +34,4 @@ So an answer needs the archive files, which only the administrator has, and the 
 ## In 0.4.0
 
 The restore is now a required upgrade step, which `test_upgrades.py` follows. Until then a resend gets 410 and no second verdict, and a 404 says that the plan may be in such an archive.
-We did not turn that 404 into 410: every poll for a plan that was never saved would get it. The replayed feed across a changed layout is still only reasoned.
+We did not turn that 404 into 410: every poll for a plan that was never saved would get it. The replayed feed across a changed layout was [reproduced and fixed](bug-replayed-feed-omits-archived-withdrawal.md) in 0.5.0.

@@ -90,6 +90,21 @@ public final class Zones {
     return mergeTargetZones(zones.toSortedArray(), targets, airspace);
   }
 
+  /**
+   * Returns the sorted, distinct zones whose partitions store {@code decided}. {@code targets} may
+   * lack an archived plan. Only that plan's home has its stub, and so can index the replacement for
+   * its owner's feed.
+   */
+  public static int[] listStorageZones(
+      DecidedPlan decided, Plan plan, List<EncodedPlan> targets, Airspace airspace) {
+    ZoneSetBuilder zones = new ZoneSetBuilder();
+    addPlanZones(decided.getId(), plan, airspace, zones);
+    if (decided.verdict().status() == Status.ADMITTED) {
+      plan.replaces().forEach(id -> zones.addZone(id.getHomeZone()));
+    }
+    return mergeTargetZones(zones.toSortedArray(), targets, airspace);
+  }
+
   /** Returns {@link #listPlanZones} with {@code targets}, given its result without them. */
   public static int[] mergeTargetZones(
       int[] planZones, List<EncodedPlan> targets, Airspace airspace) {

@@ -212,7 +212,7 @@ public final class PredecessorFollower {
     }
     return config
         .shardMap()
-        .listPartitions(Zones.listPlanZones(decided.getId(), plan, targets, config.airspace()));
+        .listPartitions(Zones.listStorageZones(decided, plan, targets, config.airspace()));
   }
 
   private @Nullable DecidedPlan findStoredPlan(PlanId id) {

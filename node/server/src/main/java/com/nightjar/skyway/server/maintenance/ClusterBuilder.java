@@ -399,6 +399,6 @@ public record ClusterBuilder(
         targets.add(target.plan());
       }
     }
-    return shardMap.listPartitions(Zones.listPlanZones(decided.getId(), plan, targets, airspace));
+    return shardMap.listPartitions(Zones.listStorageZones(decided, plan, targets, airspace));
   }
 }

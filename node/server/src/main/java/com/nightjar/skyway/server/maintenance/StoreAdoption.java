@@ -177,8 +177,7 @@ final class StoreAdoption implements Closeable {
     int[] partitions =
         cluster
             .getShardMap()
-            .listPartitions(
-                Zones.listPlanZones(decided.getId(), plan, targets, cluster.getAirspace()));
+            .listPartitions(Zones.listStorageZones(decided, plan, targets, cluster.getAirspace()));
     for (AdoptedStore adopted : stores) {
       if (decided.position() > adopted.tailPosition
           && Arrays.stream(partitions)

@@ -30,7 +30,7 @@ This is from reading the code. `PartialReadScheduleTest.listsCancelledAmendmentA
 | occupancy; dry runs | those of the cells; of the plan and its targets | right: every rule is local to a zone |
 | ordered feed events | all | right |
 | their `covered`, if the engine is late or the closure large | those of the area, unordered | **wrong**: [it passed deferred flights](bug-closure-omits-deferred-flight.md) |
-| early feed events | those that answer | by design as old as the failed shard. `covered` can name a flight that only that shard knows as cancelled. Omitting such copies would hide a closure from a live amendment instead |
+| early feed events | those that answer | by design as old as the failed shard. `covered` was **wrong**: it [named a cancelled flight](bug-early-closure-names-cancelled-flight.md) |
 | the quarantine queue; `review` | all, then each entry's home at that position | right: a review replaces the entry, and so touches its home |
 | explanations | any copy of a core member; an inactive target's home | right: they state no `active` of a member |
 | certificates and orders | those of the area, and the targets' homes, at the plan's position | right |
@@ -46,4 +46,4 @@ This is from reading the code. `PartialReadScheduleTest.listsCancelledAmendmentA
 ## The mechanism
 
 `PageScanner.mayListPlan` decides, in one exhaustive switch, which copies a filter may list. A new filter does not compile until it states why its partitions suffice.
-Checking each candidate's own zones would make that argument unnecessary, but decodes every large closure once more in each of its partitions.
+Checking each candidate's own zones would make that argument unnecessary, but decodes every large closure once more in each of its partitions. Only an area's listing does so, for plans with targets.

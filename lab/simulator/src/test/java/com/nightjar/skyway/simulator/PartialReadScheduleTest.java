@@ -55,6 +55,32 @@ final class PartialReadScheduleTest {
   }
 
   @Test
+  void omitsCancelledAmendmentFromUnorderedAreaWhileItsShardIsDown() {
+    Acknowledgement amendment = script.submitPlan(node, createAmendment());
+    script.submitPlan(node, script.createCancellation(amendment.id()));
+    for (int region = 0; region < 3; region++) {
+      script.getNode(1, region).crashNode();
+    }
+    script.loop.runFor(12 * SECOND_MICROS);
+    var area =
+        new PlanFilter.InArea(
+            CellSet.of(script.getCell(0), script.getCell(1)), ScriptedCluster.WINDOW);
+
+    var listing =
+        script
+            .simulator
+            .getHistory()
+            .runQuery(
+                node,
+                new Query.Listing(area, Positions.ORIGIN, Long.MAX_VALUE, 10),
+                new ReadBound(Positions.ORIGIN, ReadBound.Mode.UNORDERED));
+
+    assertThat(script.awaitResult(listing).value().records())
+        .isNotEmpty()
+        .noneMatch(PlanRecord::isActive);
+  }
+
+  @Test
   void readsCopyOfAmendmentWhoseHomePartitionLags() {
     SimulatedNode laggingNode = script.getNode(1, 2);
     Topology topology = script.cluster.getTopology();

@@ -8,6 +8,7 @@ import com.nightjar.skyway.model.PlanRecord;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Replacement;
 import com.nightjar.skyway.model.ShardMap;
+import com.nightjar.skyway.model.Zones;
 import com.nightjar.skyway.replica.PlanFilter;
 import com.nightjar.skyway.replica.PlanPage;
 import com.nightjar.skyway.replica.Query;
@@ -16,6 +17,7 @@ import com.nightjar.skyway.storage.FilingTimes;
 import com.nightjar.skyway.storage.IndexTerm;
 import com.nightjar.skyway.storage.PlanStore;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -173,16 +175,24 @@ final class PageScanner {
           PlanFilter.ByIds _,
           PlanFilter.WithStubs _ ->
           isHomePlan(plan.getId());
+      // An unordered read may lack the partition of the plan's own zone in the area.
+      case PlanFilter.InArea _ -> plan.listReplacedIds().isEmpty() || hasOwnZone(plan);
       // These ask every partition, or that of a zone which the plan reserves or constrains.
       case PlanFilter.Notices _,
           PlanFilter.EndingAfter _,
-          PlanFilter.InArea _,
           PlanFilter.OnCorridors _,
           PlanFilter.AtPositions _ ->
           true;
       // An excluded plan has no replacement.
       case PlanFilter.ByInactiveTarget _ -> true;
     };
+  }
+
+  private boolean hasOwnZone(DecidedPlan plan) {
+    return isHomePlan(plan.getId())
+        || Arrays.stream(
+                Zones.listPlanZones(plan.getId(), plan.plan().decodePlan(), List.of(), airspace))
+            .anyMatch(zone -> shardMap.getPartition(zone) == partition);
   }
 
   private boolean isHomePlan(PlanId id) {

@@ -37,4 +37,11 @@ public record PlanRecord(DecidedPlan decided, @Nullable Replacement replacement)
   public boolean isActive() {
     return decided.verdict().status() == Status.ADMITTED && replacement == null;
   }
+
+  /** Returns whether the plan was active at {@code position}, which the read must have reached. */
+  public boolean isActiveAt(long position) {
+    return decided.verdict().status() == Status.ADMITTED
+        && getPosition() <= position
+        && (replacement == null || replacement.position() > position);
+  }
 }

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param plan the plan decided at {@code position}, or null in a progress event
  * @param replaced the caller's plans that {@code plan} withdrew, or null in a progress event
- * @param covered the caller's active flights under a closure of {@code plan}, or null in a progress
- *     event
+ * @param covered the caller's flights that were active under a closure of {@code plan} at its
+ *     position, or null in a progress event
  * @param reopened the closures that {@code plan} lifted from the caller's flights, or null for none
  * @param cursor the id, or null if that is {@code position}
  */

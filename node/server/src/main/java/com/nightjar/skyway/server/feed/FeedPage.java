@@ -3,6 +3,7 @@ package com.nightjar.skyway.server.feed;
 import com.nightjar.skyway.model.CellGroups;
 import com.nightjar.skyway.model.Closures;
 import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanRecord;
@@ -28,10 +29,12 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * Consecutive decided plans, and their effects. Subscribers share a page, so each step runs once.
+ * Consecutive decided plans, and their effects. Those follow from the state at each plan's
+ * position, whenever the page is read. Subscribers share a page, so each step runs once.
  */
 final class FeedPage {
   /**
@@ -72,15 +75,16 @@ final class FeedPage {
   private final ReadBound bound;
   private final Set<Long> withdrawalPositions = new HashSet<>();
   private final Map<PlanId, Long> positionByNamedPlan = new ConcurrentHashMap<>();
-  private final List<PlanRecord> activeClosures = new ArrayList<>();
+  private final Set<PlanId> flightlessTargetIds = ConcurrentHashMap.newKeySet();
+  private final List<PlanRecord> closureRecords = new ArrayList<>();
   private final Audience authority = new Audience();
   private final Map<String, Audience> audienceByOperator = new HashMap<>();
 
   /** {@code bound} finds the targets of the plans. */
   FeedPage(long start, ReadResult<PlanPage> result, ReadBound bound) {
     this.start = start;
-    this.result = limitClosures(result);
     this.bound = bound;
+    this.result = limitClosures(result);
   }
 
   /** Returns the position above which the page starts. */
@@ -113,6 +117,13 @@ final class FeedPage {
 
     Map<PlanId, String> ownerByTarget = new ConcurrentHashMap<>();
     Set<PlanId> closureIds = ConcurrentHashMap.newKeySet();
+    Consumer<DecidedPlan> addTarget =
+        target -> {
+          ownerByTarget.put(target.getId(), getOwner(target));
+          if (!isFlight(target)) {
+            flightlessTargetIds.add(target.getId());
+          }
+        };
     return replica
         .visitDecidedPlans(
             context,
@@ -120,7 +131,7 @@ final class FeedPage {
             bound,
             /* isContinuation= */ true,
             target -> {
-              ownerByTarget.put(target.getId(), getOwner(target));
+              addTarget.accept(target);
               positionByNamedPlan.put(target.getId(), target.position());
               if (bound.mode() != ReadBound.Mode.UNORDERED
                   && hasClosure(target, new CellGroups())) {
@@ -132,16 +143,16 @@ final class FeedPage {
                 replica,
                 context,
                 targetIds.stream().filter(id -> !ownerByTarget.containsKey(id)).toList()))
-        .thenAccept(
-            stubs -> stubs.forEach((id, stub) -> ownerByTarget.put(id, getOwner(stub.decided()))))
+        .thenAccept(stubs -> stubs.values().forEach(stub -> addTarget.accept(stub.decided())))
         .thenAccept(_ -> records.forEach(record -> addVerdict(record, ownerByTarget)))
         .thenCompose(_ ->
             Futures.visitAll(
-                activeClosures.iterator(),
+                closureRecords.iterator(),
                 record ->
                     closures.visitCoveredFlights(
                         context,
                         record.decided(),
+                        result.through(),
                         flight -> {
                           positionByNamedPlan.put(flight.getId(), flight.position());
                           getNotices(record, getOwner(flight))
@@ -178,6 +189,7 @@ final class FeedPage {
                       context,
                       closure,
                       record.decided(),
+                      result.through(),
                       flight ->
                           getNotices(record, getOwner(flight))
                               .forEach(notice -> notice.reopened().add(publicId)));
@@ -187,7 +199,25 @@ final class FeedPage {
   /** Returns what {@code caller} is told of the plans above {@code after}. */
   Collection<Notice> listNotices(Caller caller, long after) {
     Audience audience = caller.mayReadAll() ? authority : audienceByOperator.get(caller.operator());
-    return audience == null || after >= getEnd() ? List.of() : audience.listNotices(after);
+    if (audience == null || after >= getEnd()) {
+      return List.of();
+    }
+    Collection<Notice> notices = audience.listNotices(after);
+    return caller.mayReadAll() || caller.mayManageFlights()
+        ? notices
+        : notices.stream()
+            .map(this::removeFlights)
+            .filter(notice ->
+                caller.mayRead(notice.record().decided())
+                    || (!caller.isOwner(notice.record().decided()) && !notice.replaced().isEmpty()))
+            .toList();
+  }
+
+  /** A token with only scope constraints learns nothing of its operator's flights. */
+  private Notice removeFlights(Notice notice) {
+    Set<PlanId> replaced = new LinkedHashSet<>(notice.replaced());
+    replaced.retainAll(flightlessTargetIds);
+    return new Notice(notice.record(), replaced, Set.of(), Set.of());
   }
 
   /** Returns whether the plan covers flights, or replaces another operator's plan. */
@@ -234,24 +264,37 @@ final class FeedPage {
     return PlanCodec.decodeOperator(plan.plan().content());
   }
 
-  /** Fills {@link #activeClosures}, and ends the page before a closure beyond their limit. */
+  /** Fills {@link #closureRecords}, and ends the page before a closure beyond their limit. */
   private ReadResult<PlanPage> limitClosures(ReadResult<PlanPage> whole) {
     List<PlanRecord> records = whole.value().records();
     CellGroups buffer = new CellGroups();
     for (int index = 0; index < records.size(); index++) {
-      if (!records.get(index).isActive() || !hasClosure(records.get(index).decided(), buffer)) {
+      PlanRecord record = records.get(index);
+      // A lifting is never sent early, so neither is the closure that it lifts.
+      boolean isReported =
+          bound.mode() == ReadBound.Mode.UNORDERED
+              ? record.isActive()
+              : record.isActiveAt(record.getPosition());
+      if (!isReported || !hasClosure(record.decided(), buffer)) {
         continue;
       }
-      if (activeClosures.size() == MAX_CLOSURE_COUNT) {
+      if (closureRecords.size() == MAX_CLOSURE_COUNT) {
         return new ReadResult<>(
             whole.through(),
             PlanPage.mergePages(List.of(whole.value()), index),
             whole.isStale(),
             whole.costMicros());
       }
-      activeClosures.add(records.get(index));
+      closureRecords.add(record);
     }
     return whole;
+  }
+
+  /** Like {@link Plan#isFlight}, without an object for each reservation. */
+  private static boolean isFlight(DecidedPlan plan) {
+    CellGroups buffer = new CellGroups();
+    PlanCodec.Effects effects = PlanCodec.decodeEffects(plan.plan().content(), buffer);
+    return buffer.getReservationCount() > 0 || effects.options().contingencyFor() != null;
   }
 
   /** Decodes a flight without constraints only into {@code buffer}. */

@@ -5,7 +5,6 @@ import com.nightjar.skyway.api.FeedEvent;
 import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.ArchivedRange;
-import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
@@ -374,7 +373,7 @@ public final class FeedService {
       earlyNotices.removeThrough(position);
       return !page.hasMore() && lag.isLagging(position) && earlyNotices.isPollDue()
           ? readEarlyEvents(notices)
-          : createEvents(notices.stream());
+          : createEvents(notices);
     }
 
     /** Goes on without an ordered page while a partition does not answer, or has just returned. */
@@ -391,16 +390,12 @@ public final class FeedService {
       return earlyNotices
           .readNotices(position)
           .thenComposeAsync(
-              notices -> createEvents(Stream.concat(orderedNotices.stream(), notices.stream())),
+              notices ->
+                  createEvents(Stream.concat(orderedNotices.stream(), notices.stream()).toList()),
               workers);
     }
 
-    private CompletableFuture<List<FeedEvent>> createEvents(Stream<FeedPage.Notice> candidates) {
-      List<FeedPage.Notice> notices =
-          candidates
-              .filter(notice ->
-                  caller.mayReadAll() || caller.mayManageFlights() || concernsConstraints(notice))
-              .toList();
+    private CompletableFuture<List<FeedEvent>> createEvents(List<FeedPage.Notice> notices) {
       long resumePosition = position;
       return disclosure
           .redactRecords(
@@ -425,12 +420,6 @@ public final class FeedService {
                         notice.reopened().isEmpty() ? null : List.copyOf(notice.reopened()),
                         FeedCursor.formatCursor(eventPosition, lineage));
                   }));
-    }
-
-    /** A token with only scope constraints gets no event for its operator's flights. */
-    private boolean concernsConstraints(FeedPage.Notice notice) {
-      DecidedPlan plan = notice.record().decided();
-      return caller.mayRead(plan) || (!caller.isOwner(plan) && !notice.replaced().isEmpty());
     }
 
     /** A verdict is never sent early. */

@@ -28,7 +28,6 @@ import com.nightjar.skyway.server.request.RequestContext;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -57,6 +56,9 @@ public final class ClosureFinder {
 
   /** The engine waits for undecided plans in the area, and for other large reads. */
   private static final long ENGINE_TIMEOUT_MILLIS = 500;
+
+  /** The engine has forgotten, or will soon forget, a position this far below the newest. */
+  private static final long MAX_ENGINE_AGE_MICROS = 2_000_000;
 
   private final Supplier<Airspace> airspace;
   private final ReplicaCalls replica;
@@ -125,25 +127,73 @@ public final class ClosureFinder {
   }
 
   /**
-   * Visits each flight that is active now and has yet to pass through a closure of {@code plan},
-   * perhaps repeatedly.
+   * Visits, perhaps repeatedly, each flight that was active at the position of {@code plan} and had
+   * yet to pass through one of its closures. {@code through} is the position of the calling read.
    */
   public CompletableFuture<Boolean> visitCoveredFlights(
-      RequestContext context, DecidedPlan plan, Consumer<DecidedPlan> visitor) {
-    Window future = Window.createOpenEnded(replica.getTimeNanos());
-    Iterator<Constraint.CellConstraint> closures =
-        Closures.listClosures(plan.plan().decodePlan()).stream()
-            .filter(closure -> closure.window().overlapsWindow(future))
-            .map(closure -> restrictClosure(closure, future))
-            .iterator();
-    AtomicBoolean usesEngine = new AtomicBoolean(!toleratesOutage);
+      RequestContext context, DecidedPlan plan, long through, Consumer<DecidedPlan> visitor) {
+    return visitFlights(
+        context, listRemainingClosures(plan, plan.position()), plan.position(), through, visitor);
+  }
+
+  /**
+   * Visits the flights that {@code plan} covered at the position of its {@code replacement}, and
+   * that the replacement does not cover.
+   */
+  public CompletableFuture<Boolean> visitReopenedFlights(
+      RequestContext context,
+      DecidedPlan plan,
+      DecidedPlan replacement,
+      long through,
+      Consumer<DecidedPlan> visitor) {
+    long position = replacement.position();
+    List<Constraint.CellConstraint> remaining = listRemainingClosures(replacement, position);
+    return visitFlights(
+        context,
+        listRemainingClosures(plan, position),
+        position,
+        through,
+        decided -> {
+          Plan flight = decided.plan().decodePlan();
+          if (remaining.stream()
+              .noneMatch(closure -> Closures.coversFlight(closure, flight, airspace.get()))) {
+            visitor.accept(decided);
+          }
+        });
+  }
+
+  /**
+   * Restricts the closures of {@code plan} to the time from {@code position} on. That time is equal
+   * for every reader, and unlike the filing time does not follow an unconfirmed step of the clocks.
+   */
+  private List<Constraint.CellConstraint> listRemainingClosures(DecidedPlan plan, long position) {
+    Window future =
+        Window.createOpenEnded(TimeUnit.MICROSECONDS.toNanos(Positions.getMicros(position)));
+    return Closures.listClosures(plan.plan().decodePlan()).stream()
+        .filter(closure -> airspace.get().alignWindow(closure.window()).overlapsWindow(future))
+        .map(closure -> restrictClosure(closure, future))
+        .toList();
+  }
+
+  /** Visits the flights under {@code closures} that are below {@code position} and active at it. */
+  private CompletableFuture<Boolean> visitFlights(
+      RequestContext context,
+      List<Constraint.CellConstraint> closures,
+      long position,
+      long through,
+      Consumer<DecidedPlan> visitor) {
+    AtomicBoolean usesEngine =
+        new AtomicBoolean(
+            !toleratesOutage
+                && Positions.getMicros(through) - Positions.getMicros(position)
+                    < MAX_ENGINE_AGE_MICROS);
     return Futures.visitAll(
-        closures,
+        closures.iterator(),
         closure -> {
           Predicate<PlanRecord> visitRecord =
               record -> {
-                if (record.isActive()
-                    && record.getPosition() != plan.position()
+                if (record.getPosition() < position
+                    && record.isActiveAt(position)
                     && Closures.coversFlight(
                         closure, record.decided().plan().decodePlan(), airspace.get())) {
                   visitor.accept(record.decided());
@@ -151,13 +201,13 @@ public final class ClosureFinder {
                 return true;
               };
           Supplier<CompletableFuture<Boolean>> scanStores =
-              () -> scanStoredPlans(context, closure, plan.position(), visitRecord);
+              () -> scanStoredPlans(context, closure, position, visitRecord);
           if (!usesEngine.get() || countPairs(closure) > MAX_ENGINE_PAIR_COUNT) {
             return scanStores.get();
           }
           Query.ActivePlans query =
               new Query.ActivePlans(closure.cells(), closure.window(), AreaSelection.CELLS);
-          return queryEngine(context, query, plan.position())
+          return queryEngine(context, query, position)
               .thenCompose(result -> {
                 usesEngine.set(result.isPresent());
                 return result.isEmpty()
@@ -165,30 +215,6 @@ public final class ClosureFinder {
                     : replica.scanActivePlans(
                         context, query, result.get(), Positions.ORIGIN, visitRecord);
               });
-        });
-  }
-
-  /** Visits the earlier flights that {@code plan} covers and its {@code replacement} does not. */
-  public CompletableFuture<Boolean> visitReopenedFlights(
-      RequestContext context,
-      DecidedPlan plan,
-      DecidedPlan replacement,
-      Consumer<DecidedPlan> visitor) {
-    Window future = Window.createOpenEnded(replica.getTimeNanos());
-    List<Constraint.CellConstraint> remaining =
-        Closures.listClosures(replacement.plan().decodePlan()).stream()
-            .map(closure -> restrictClosure(closure, future))
-            .toList();
-    return visitCoveredFlights(
-        context,
-        plan,
-        decided -> {
-          Plan flight = decided.plan().decodePlan();
-          if (decided.position() < replacement.position()
-              && remaining.stream()
-                  .noneMatch(closure -> Closures.coversFlight(closure, flight, airspace.get()))) {
-            visitor.accept(decided);
-          }
         });
   }
 
@@ -206,16 +232,15 @@ public final class ClosureFinder {
                 ReadScheduler.NODE_ACCOUNT + " closures")
             : context;
     return replica
-        .runStep(queryContext, query, ReadBound.ofSession(position), /* isContinuation= */ false)
-        .handle((result, _) -> Optional.ofNullable(result).filter(found -> !found.isStale()))
+        .runStep(queryContext, query, ReadBound.ofExact(position), /* isContinuation= */ false)
+        .handle((result, _) -> Optional.ofNullable(result))
         .completeOnTimeout(Optional.empty(), ENGINE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   /**
-   * Reads the stores at one position from {@code position} on. An unordered read would omit a
-   * flight that the answering replica has deferred, so only early events use one: the feed reads
-   * their closures again in order. A subscriber's own page never waits for another operator's
-   * flight.
+   * Reads the stores through {@code position}. An unordered read would omit a flight that the
+   * answering replica has deferred, so only early events use one: the feed reads their closures
+   * again in order. A subscriber's own page never waits for another operator's flight.
    */
   private CompletableFuture<Boolean> scanStoredPlans(
       RequestContext context,
@@ -227,16 +252,22 @@ public final class ClosureFinder {
             closure.cells(),
             closure.window(),
             context.caller().mayReadAll() ? null : context.caller().operator());
+    // A feed starts above the archive's cutoff, before which every removed flight has ended.
     Query.Listing listing =
-        new Query.Listing(filter, Positions.ORIGIN, Long.MAX_VALUE, ReplicaCalls.STEP_PLAN_COUNT);
+        new Query.Listing(
+            filter,
+            Positions.ORIGIN,
+            position,
+            ReplicaCalls.STEP_PLAN_COUNT,
+            /* omitsArchived= */ true);
     if (toleratesOutage) {
       return replica.scanListing(
           context, listing, new ReadBound(Positions.ORIGIN, ReadBound.Mode.UNORDERED), visitor);
     }
     return replica
         .awaitPosition(context, filter, Positions.ORIGIN, ReadBound.ofSession(position))
-        .thenCompose(start ->
-            replica.scanListing(context, listing, ReadBound.ofExact(start.through()), visitor));
+        .thenCompose(
+            _ -> replica.scanListing(context, listing, ReadBound.ofExact(position), visitor));
   }
 
   private long countPairs(Constraint.CellConstraint closure) {

@@ -333,6 +333,60 @@ class FeedOutageTest {
     assertThat(readPlanEvent(feed).covered()).containsExactly(flight);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replaysClosureAndReopeningOfFlightThatWasReplacedSince(boolean isEngineFailing) {
+    fault =
+        (query, _, handler) -> {
+          boolean isRefused = isEngineFailing && query instanceof Query.ActivePlans;
+          if (isRefused) {
+            handler.onError(UNAVAILABLE);
+          }
+          return isRefused;
+        };
+    PlanId closure = saveFreeze("faa");
+    savePlan("faa", "\"replaces\": [\"" + closure + "\"]");
+    savePlan(
+        "acme",
+        "\"reservations\": [{\"layers\": [2], %s}], \"replaces\": [\"%s\"]"
+            .formatted(formatArea(), flight));
+
+    List<FeedEvent> events = replayEvents(Scope.PLANS, 4);
+
+    assertThat(events.get(1).covered()).containsExactly(flight);
+    assertThat(events.get(2).reopened()).containsExactly(closure);
+  }
+
+  @Test
+  void sendsClosureThatHasEndedByTheNodesClock() {
+    saveFreeze("faa");
+    replica.setServiceSeconds(TestServer.WINDOW.getEndSeconds() + 400);
+    withdrawFlight();
+
+    assertThat(replayEvents(Scope.PLANS, 2).getLast().covered()).containsExactly(flight);
+  }
+
+  @Test
+  void namesNoFlightToScopeConstraints() {
+    PlanId other = savePlan("acme", "\"reservations\": [{\"layers\": [2], " + formatArea() + "}]");
+    PlanId first = saveFreeze("acme");
+    savePlan("acme", "\"replaces\": [\"" + first + "\"]");
+    PlanId second =
+        savePlan(
+            "acme",
+            "\"constraints\": [{\"type\": \"freeze\", \"layers\": [1], " + formatArea() + "}]");
+    saveFreeze("faa");
+    withdrawFlight();
+    savePlan("faa", "\"replaces\": [\"%s\", \"%s\"]".formatted(second, other));
+
+    List<FeedEvent> events = replayEvents(Scope.CONSTRAINTS, 4);
+
+    assertThat(events)
+        .extracting(FeedEvent::replaced)
+        .containsExactly(List.of(), List.of(first), List.of(), List.of(second));
+    assertThat(events).allMatch(event -> event.covered().isEmpty() && event.reopened() == null);
+  }
+
   @Test
   void sendsProgressDuringSlowReadAndErrorAtStop() {
     FeedService.Subscription feed = openFeed(Scope.PLANS);
@@ -385,6 +439,25 @@ class FeedOutageTest {
         .filter(event -> event.plan() != null)
         .findFirst()
         .orElseThrow();
+  }
+
+  private List<FeedEvent> replayEvents(Scope scope, int eventCount) {
+    try (FeedService.Subscription feed =
+        openFeed(scope, Positions.formatPosition(Positions.ORIGIN))) {
+      List<FeedEvent> events =
+          Stream.generate(() -> feed.readEvents(List::copyOf, _ -> 0).join())
+              .limit(MAX_PROGRESS_COUNT)
+              .flatMap(List::stream)
+              .filter(event -> event.plan() != null)
+              .limit(eventCount)
+              .toList();
+      assertThat(events).hasSize(eventCount);
+      return events;
+    }
+  }
+
+  private PlanId saveFreeze(String operator) {
+    return savePlan(operator, "\"constraints\": [{\"type\": \"freeze\", " + formatArea() + "}]");
   }
 
   private void withdrawFlight() {

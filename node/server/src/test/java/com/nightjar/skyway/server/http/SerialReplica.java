@@ -129,7 +129,7 @@ public final class SerialReplica implements ReplicaService, AutoCloseable {
     return hasStableMajority && !isStale;
   }
 
-  void setServiceSeconds(long unixSeconds) {
+  public void setServiceSeconds(long unixSeconds) {
     serviceSeconds = unixSeconds;
   }
 
@@ -253,7 +253,11 @@ public final class SerialReplica implements ReplicaService, AutoCloseable {
                 /* isStale= */ true,
                 0);
           }
-          return new ReadResult<>(through, (T) evaluateQuery(query), isStale, 0);
+          Object value =
+              query instanceof Query.ActivePlans area && bound.mode() == ReadBound.Mode.EXACT
+                  ? listActivePositions(area, bound.position())
+                  : evaluateQuery(query);
+          return new ReadResult<>(through, (T) value, isStale, 0);
         });
   }
 
@@ -412,19 +416,22 @@ public final class SerialReplica implements ReplicaService, AutoCloseable {
                 ? through
                 : records.getLast().getPosition());
       }
-      case Query.ActivePlans area ->
-          streamRecords(new PlanFilter.InArea(area.cells(), area.window()), 0)
-              .filter(PlanRecord::isActive)
-              .filter(record ->
-                  area.selection().includesReservations()
-                      || !record.decided().plan().decodePlan().constraints().isEmpty())
-              .map(PlanRecord::getPosition)
-              .toList();
+      case Query.ActivePlans area -> listActivePositions(area, through);
       case Query.AppendPosition _, Query.AcknowledgedPosition _ -> through;
       case Query.State _ -> summary;
       case Query.Violations change -> rule.listViolations(change.getEdit(), through + 1);
       case Query.DryRun dryRun -> rule.checkPlan(dryRun.plan().decodePlan());
     };
+  }
+
+  private List<Long> listActivePositions(Query.ActivePlans area, long position) {
+    return streamRecords(new PlanFilter.InArea(area.cells(), area.window()), 0)
+        .filter(record -> record.isActiveAt(position))
+        .filter(record ->
+            area.selection().includesReservations()
+                || !record.decided().plan().decodePlan().constraints().isEmpty())
+        .map(PlanRecord::getPosition)
+        .toList();
   }
 
   private Stream<PlanRecord> streamRecords(PlanFilter filter, long after) {

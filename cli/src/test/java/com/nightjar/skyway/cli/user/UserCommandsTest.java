@@ -13,6 +13,7 @@ import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Permits;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
 import com.nightjar.skyway.server.security.Scope;
 import com.nightjar.skyway.server.security.TokenSigner;
@@ -310,7 +311,14 @@ class UserCommandsTest {
                 .runAs(
                     "closed", "watch", "--after", flight.path("position").asText(), "--count", "2")
                 .output())
-        .contains("closed/late", "WITHDRAWN by the authority: " + id);
+        .containsSubsequence("CLOSES airspace of your flight " + id, "closed/late");
+    try (SkywayClient client = SkywayClient.connect(cluster.createConfig("authority", 0))) {
+      PlanId withdrawal = client.readPlan(PlanId.parseId(id)).replacedBy();
+      long position = Positions.parsePosition("position", client.readPlan(withdrawal).position());
+      String after = "--after=" + Positions.formatPosition(position - 1);
+      assertThat(cluster.runAs("closed", "watch", after, "--count=1").output())
+          .contains("WITHDRAWN by the authority: " + id);
+    }
   }
 
   @Test

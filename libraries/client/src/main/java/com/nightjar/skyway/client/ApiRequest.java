@@ -3,6 +3,7 @@ package com.nightjar.skyway.client;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.StringJoiner;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,19 +11,36 @@ import org.jspecify.annotations.Nullable;
  *
  * @param target the path and the query
  * @param body the body of a POST, or null for a GET
- * @param sessionToken empty for none
- * @param isWrite whether an attempt without an answer may have saved a plan
+ * @param sessionToken yields the token for each attempt, or an empty string for none
+ * @param write null unless an attempt without an answer may have saved a plan
  * @param isSingleRound whether it fails before the timeout once every endpoint was unavailable
  */
 @SuppressWarnings("ArrayRecordComponent") // Requests are never compared.
 record ApiRequest(
     String target,
     byte @Nullable [] body,
-    String sessionToken,
-    boolean isWrite,
+    Supplier<String> sessionToken,
+    @Nullable WriteState write,
     boolean isSingleRound) {
-  ApiRequest(String target, byte @Nullable [] body, String sessionToken, boolean isWrite) {
-    this(target, body, sessionToken, isWrite, false);
+  /** Creates a request without a session that saves no plan. */
+  ApiRequest(String target, byte @Nullable [] body) {
+    this(target, body, () -> "", null);
+  }
+
+  ApiRequest(
+      String target,
+      byte @Nullable [] body,
+      Supplier<String> sessionToken,
+      @Nullable WriteState write) {
+    this(target, body, sessionToken, write, /* isSingleRound= */ false);
+  }
+
+  boolean isWrite() {
+    return write != null;
+  }
+
+  ApiRequest withSessionToken(String token) {
+    return new ApiRequest(target, body, () -> token, write, isSingleRound);
   }
 
   /** Extends the query of a path by alternating names and values, without the null values. */

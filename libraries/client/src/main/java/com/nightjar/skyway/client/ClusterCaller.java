@@ -54,49 +54,45 @@ final class ClusterCaller {
   }
 
   <T> T sendRead(List<URI> endpoints, String target, byte @Nullable [] body, Class<T> type) {
-    return sendRequest(endpoints, new ApiRequest(target, body, session.getToken(), false), type);
+    return sendWithSession(endpoints, target, body, null, type, sender.createDeadlineNanos());
   }
 
   /** Sends a GET without the session, and fails as soon as no endpoint can answer it. */
   <T> T sendSingleRoundRead(String target, Class<T> type) {
     return sendRequest(
         layout.listDefaultEndpoints(),
-        new ApiRequest(target, null, "", /* isWrite= */ false, /* isSingleRound= */ true),
-        type);
+        new ApiRequest(target, null, () -> "", null, /* isSingleRound= */ true),
+        type,
+        sender.createDeadlineNanos());
   }
 
   /** Ignores the steering, so that one node chooses the delays of concurrent flights. */
-  <T> T sendWrite(PlanId id, String target, byte[] body, Class<T> type, long deadlineNanos) {
-    return sendWrite(listHomeEndpoints(id), target, body, type, deadlineNanos);
+  <T> T sendWrite(
+      PlanId id, String target, byte[] body, WriteState write, Class<T> type, long deadlineNanos) {
+    return sendWithSession(
+        listHomeEndpoints(id), createWriteTarget(target), body, write, type, deadlineNanos);
   }
 
   /** Sends to the node of {@code id}, or to one that it names while it is busy. */
-  SubmitAnswer sendSteeredWrite(PlanId id, String target, byte[] body, long deadlineNanos) {
-    return sendWrite(
-        steerEndpoints(listHomeEndpoints(id)), target, body, SubmitAnswer.class, deadlineNanos);
+  SubmitAnswer sendSteeredWrite(
+      PlanId id, String target, byte[] body, WriteState write, long deadlineNanos) {
+    return sendWithSession(
+        steerEndpoints(listHomeEndpoints(id)),
+        createWriteTarget(target),
+        body,
+        write,
+        SubmitAnswer.class,
+        deadlineNanos);
   }
 
-  private <T> T sendWrite(
-      List<URI> endpoints, String target, byte[] body, Class<T> type, long deadlineNanos) {
-    return sendRequest(
-        endpoints,
-        new ApiRequest(
-            ApiRequest.createTarget(target, "resent", isResending ? "true" : null),
-            body,
-            session.getToken(),
-            true),
-        type,
-        deadlineNanos);
+  private String createWriteTarget(String target) {
+    return ApiRequest.createTarget(target, "resent", isResending ? "true" : null);
   }
 
   PlanAnswer readPlan(PlanId id, Consistency defaultConsistency, long deadlineNanos) {
     String target = createReadTarget("/v1/plans/" + id, defaultConsistency);
     PlanAnswer answer =
-        sendRequest(
-            listHomeEndpoints(id),
-            new ApiRequest(target, null, session.getToken(), false),
-            PlanAnswer.class,
-            deadlineNanos);
+        sendWithSession(listHomeEndpoints(id), target, null, null, PlanAnswer.class, deadlineNanos);
     session.observePosition(Objects.requireNonNullElse(answer.position(), ""), layout);
     return answer;
   }
@@ -123,8 +119,23 @@ final class ClusterCaller {
     return layout.getView().router().steerEndpoints(endpoints, System.nanoTime() / 1000);
   }
 
-  private <T> T sendRequest(List<URI> endpoints, ApiRequest request, Class<T> type) {
-    return sendRequest(endpoints, request, type, sender.createDeadlineNanos());
+  private <T> T sendWithSession(
+      List<URI> endpoints,
+      String target,
+      byte @Nullable [] body,
+      @Nullable WriteState write,
+      Class<T> type,
+      long deadlineNanos) {
+    // The check's failure would report a plan that may be saved as refused.
+    if (write == null || !write.isPossiblySaved()) {
+      session.promoteAdoptedToken(
+          () -> sender.checkSession(endpoints, session::getRequestToken, deadlineNanos));
+    }
+    return sendRequest(
+        endpoints,
+        new ApiRequest(target, body, session::getRequestToken, write),
+        type,
+        deadlineNanos);
   }
 
   private <T> T sendRequest(

@@ -20,9 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.ForkJoinPool;
-import java.util.concurrent.ScheduledFuture;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -177,6 +174,7 @@ public final class Feed implements AutoCloseable {
   private boolean recordIds(FeedEvent event, ListedPlan plan) {
     Set<PlanId> ids = new HashSet<>(Objects.requireNonNullElse(event.replaced(), List.of()));
     ids.addAll(Objects.requireNonNullElse(event.covered(), List.of()));
+    ids.addAll(Objects.requireNonNullElse(event.reopened(), List.of()));
     Set<PlanId> known =
         earlyIdsByEvent.putIfAbsent(new EventKey(event.type(), plan.position()), ids);
     return known == null || known.addAll(ids);
@@ -220,12 +218,16 @@ public final class Feed implements AutoCloseable {
    * has lost the session, before an event advances it.
    */
   private void checkSession() {
-    String token = session.getToken();
-    if (!isSessionChecked && !token.isEmpty()) {
-      var _ =
-          sender.sendRequest(listEndpoints(), new ApiRequest("/v1/cluster", null, token, false));
+    if (!isSessionChecked) {
+      long deadlineNanos = sender.createDeadlineNanos();
+      Runnable checkRequestToken =
+          () -> sender.checkSession(listEndpoints(), session::getRequestToken, deadlineNanos);
+      session.promoteAdoptedToken(checkRequestToken);
+      if (!session.getRequestToken().isEmpty()) {
+        checkRequestToken.run();
+      }
+      isSessionChecked = true;
     }
-    isSessionChecked = true;
   }
 
   private List<URI> listEndpoints() {
@@ -239,13 +241,13 @@ public final class Feed implements AutoCloseable {
             listEndpoints(),
             new ApiRequest(
                 ApiRequest.createTarget("/v1/feed", "after", position, "consistency", consistency),
-                null,
-                "",
-                false));
+                null));
     return new Connection(
         RequestSender.getEndpoint(response),
         response.body(),
-        new BufferedReader(new InputStreamReader(response.body(), StandardCharsets.UTF_8)),
+        new BufferedReader(
+            new InputStreamReader(
+                new IdleTimeoutInputStream(response.body(), idleTimeout), StandardCharsets.UTF_8)),
         System.nanoTime());
   }
 
@@ -254,14 +256,16 @@ public final class Feed implements AutoCloseable {
    * fails the next request too. A partial event is dropped.
    */
   private @Nullable FeedEvent readEvent() {
+    BufferedReader lines = connection.lines();
     StringBuilder data = new StringBuilder();
     endReason = "no error event";
     try {
-      for (String line = readLine(); line != null; line = readLine()) {
+      for (String line = lines.readLine(); line != null; line = lines.readLine()) {
         if (line.startsWith(EVENT_PREFIX)
             && line.substring(EVENT_PREFIX.length()).strip().equals("error")) {
           endReason =
-              "the error " + Objects.toString(readLine(), "").replaceFirst(DATA_PREFIX + " ?", "");
+              "the error "
+                  + Objects.toString(lines.readLine(), "").replaceFirst(DATA_PREFIX + " ?", "");
           return null;
         } else if (line.startsWith(DATA_PREFIX)) {
           data.append(line, DATA_PREFIX.length(), line.length());
@@ -273,17 +277,6 @@ public final class Feed implements AutoCloseable {
       return null;
     } catch (IOException error) {
       return null;
-    }
-  }
-
-  private @Nullable String readLine() throws IOException {
-    ScheduledFuture<?> timeout =
-        ForkJoinPool.commonPool()
-            .schedule(connection::closeBody, idleTimeout.toMillis(), TimeUnit.MILLISECONDS);
-    try {
-      return connection.lines().readLine();
-    } finally {
-      timeout.cancel(false);
     }
   }
 }

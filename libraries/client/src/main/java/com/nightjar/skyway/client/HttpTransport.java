@@ -74,6 +74,12 @@ final class HttpTransport implements AutoCloseable {
     }
   }
 
+  /** Returns whether {@code endpoint} has answered a request or probe within {@code duration}. */
+  synchronized boolean hasAnsweredWithin(URI endpoint, Duration duration) {
+    return connectionByEndpoint.get(endpoint) instanceof NodeConnection connection
+        && connection.hasAnsweredSince(System.nanoTime() - duration.toNanos());
+  }
+
   /** Yields whether the node reports itself healthy. The future never fails. */
   CompletableFuture<Boolean> probeHealth(URI endpoint) {
     // Creating a connection takes milliseconds, and the caller holds a lock.
@@ -135,8 +141,9 @@ final class HttpTransport implements AutoCloseable {
           .POST(HttpRequest.BodyPublishers.ofByteArray(request.body()))
           .header("Content-Type", "application/json");
     }
-    if (!request.sessionToken().isEmpty()) {
-      builder.header("Skyway-Session", request.sessionToken());
+    String sessionToken = request.sessionToken().get();
+    if (!sessionToken.isEmpty()) {
+      builder.header("Skyway-Session", sessionToken);
     }
     if (request.isWrite()) {
       deadlines

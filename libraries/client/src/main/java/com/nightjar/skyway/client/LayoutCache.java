@@ -54,19 +54,23 @@ final class LayoutCache {
   /** Returns an airspace that has every corridor of {@code plan}, if the cluster has them. */
   Airspace getAirspace(Plan plan) {
     Airspace airspace = getView().airspace();
-    for (Constraint constraint : plan.constraints()) {
-      if (constraint instanceof Constraint.CorridorConstraint clause
-          && !hasCorridors(airspace, clause.corridors())) {
-        view = readView(requestCluster());
-        return view.airspace();
-      }
+    if (!hasCorridors(airspace, plan)) {
+      view = readView(requestCluster());
+      airspace = view.airspace();
     }
-    return airspace;
+    // A node that lags lacks new corridors, and the caller would refuse a plan that may be saved.
+    return hasCorridors(airspace, plan)
+        ? airspace
+        : readAirspace(view.router(), "/v1/airspace?consistency=latest");
   }
 
-  private static boolean hasCorridors(Airspace airspace, List<String> names) {
+  private static boolean hasCorridors(Airspace airspace, Plan plan) {
     try {
-      names.forEach(airspace::getCorridor);
+      for (Constraint constraint : plan.constraints()) {
+        if (constraint instanceof Constraint.CorridorConstraint clause) {
+          clause.corridors().forEach(airspace::getCorridor);
+        }
+      }
       return true;
     } catch (RequestException _) {
       return false;
@@ -92,7 +96,7 @@ final class LayoutCache {
                 current.cluster(),
                 current.origin(),
                 current.router(),
-                readAirspace(current.router()));
+                readAirspace(current.router(), "/v1/airspace"));
       }
     } catch (RequestException _) {
       // The caller's own requests report an unreachable cluster.
@@ -107,16 +111,16 @@ final class LayoutCache {
     ClusterAnswer cluster = parseCluster(response);
     URI origin = RequestSender.getEndpoint(response);
     Router router = new Router(config, origin, cluster);
-    return new View(cluster, origin, router, readAirspace(router));
+    return new View(cluster, origin, router, readAirspace(router, "/v1/airspace"));
   }
 
-  private Airspace readAirspace(Router router) {
+  private Airspace readAirspace(Router router, String target) {
     return RequestSender.parseResponse(
-        requestDocument(router.listDefaultEndpoints(), "/v1/airspace").body(), Airspace.class);
+        requestDocument(router.listDefaultEndpoints(), target).body(), Airspace.class);
   }
 
   private HttpResponse<byte[]> requestDocument(List<URI> endpoints, String path) {
-    return sender.sendRequest(endpoints, new ApiRequest(path, null, "", false));
+    return sender.sendRequest(endpoints, new ApiRequest(path, null));
   }
 
   private static ClusterAnswer parseCluster(HttpResponse<byte[]> response) {

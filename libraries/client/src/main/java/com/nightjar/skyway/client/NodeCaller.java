@@ -32,7 +32,7 @@ final class NodeCaller {
       HttpResponse<byte[]> response =
           transport.sendRequest(
               endpoint,
-              new ApiRequest(path, body, "", false),
+              new ApiRequest(path, body),
               HttpResponse.BodyHandlers.ofByteArray(),
               config.attemptTimeout(),
               NodeConnection.Alternatives.NONE);

@@ -9,6 +9,7 @@ import com.nightjar.skyway.model.Window;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -34,24 +35,31 @@ final class PageReader {
 
   List<ListedPlan> readPages(
       List<URI> endpoints, String target, byte @Nullable [] body, Consistency defaultConsistency) {
-    return readAllPages(after ->
-        caller.sendRead(
-            endpoints,
-            caller.createReadTarget(target, defaultConsistency, "after", after, "limit", PAGE_SIZE),
-            body,
-            ListingAnswer.class));
+    return readAllPages(
+        session::observePosition,
+        after ->
+            caller.sendRead(
+                endpoints,
+                caller.createReadTarget(
+                    target, defaultConsistency, "after", after, "limit", PAGE_SIZE),
+                body,
+                ListingAnswer.class));
   }
 
   /** Reads a listing from a node's own state, however old that is. */
   List<ListedPlan> readLocalPages(String target) {
-    return readAllPages(after ->
-        caller.sendSingleRoundRead(
-            ApiRequest.createTarget(
-                target, "consistency", "local", "after", after, "limit", PAGE_SIZE),
-            ListingAnswer.class));
+    return readAllPages(
+        session::adoptPosition,
+        after ->
+            caller.sendSingleRoundRead(
+                ApiRequest.createTarget(
+                    target, "consistency", "local", "after", after, "limit", PAGE_SIZE),
+                ListingAnswer.class));
   }
 
-  private List<ListedPlan> readAllPages(Function<@Nullable String, ListingAnswer> readPageAfter) {
+  private List<ListedPlan> readAllPages(
+      BiConsumer<String, LayoutCache> coverPosition,
+      Function<@Nullable String, ListingAnswer> readPageAfter) {
     List<ListedPlan> plans = new ArrayList<>();
     String after = null;
     do {
@@ -59,13 +67,9 @@ final class PageReader {
       plans.addAll(page.plans());
       after = page.nextAfter();
     } while (after != null);
-    return observePlans(plans);
-  }
-
-  /** Adds listed plans to the session, so that any node finds them when a plan replaces them. */
-  private List<ListedPlan> observePlans(List<ListedPlan> plans) {
+    // With the session, any node finds the listed plans when a plan replaces them.
     if (!plans.isEmpty()) {
-      session.observePosition(plans.getLast().position(), caller.getLayout());
+      coverPosition.accept(plans.getLast().position(), caller.getLayout());
     }
     return plans;
   }

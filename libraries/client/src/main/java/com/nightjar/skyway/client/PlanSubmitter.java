@@ -1,5 +1,6 @@
 package com.nightjar.skyway.client;
 
+import com.nightjar.skyway.api.ClosedArea;
 import com.nightjar.skyway.api.Consistency;
 import com.nightjar.skyway.api.ErrorAnswer;
 import com.nightjar.skyway.api.FlightAnswer;
@@ -9,6 +10,7 @@ import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.PlanWriter;
 import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.api.SubmitAnswer;
+import com.nightjar.skyway.client.InFlightLimiter.Permit;
 import com.nightjar.skyway.model.AmendRequest;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
@@ -27,9 +29,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Submits plans within the limit of unfinished submissions, and waits for their verdicts. */
 final class PlanSubmitter implements AutoCloseable {
@@ -38,51 +40,77 @@ final class PlanSubmitter implements AutoCloseable {
   private final ClientConfig config;
   private final ClusterCaller caller;
   private final Session session;
-  private final Semaphore inFlightPermits;
+  private final InFlightLimiter limiter;
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
 
   PlanSubmitter(ClientConfig config, ClusterCaller caller, Session session) {
     this.config = config;
     this.caller = caller;
     this.session = session;
-    inFlightPermits = new Semaphore(config.maxInFlightCount(), true);
+    limiter = new InFlightLimiter(config.maxInFlightCount(), caller.getLayout());
   }
 
   SubmitAnswer submitPlan(Plan plan) {
-    return sendPlan(plan, acquirePermit());
+    long deadlineNanos = createDeadlineNanos();
+    PlanId id = caller.computePlanId(plan);
+    return sendPlan(
+        plan, id, limiter.acquirePermit(id, isUrgent(plan), deadlineNanos), deadlineNanos);
   }
 
   CompletableFuture<SubmitAnswer> submitPlanAsync(Plan plan) {
-    long deadlineNanos = acquirePermit();
+    long deadlineNanos = createDeadlineNanos();
+    PlanId id;
+    try {
+      id = caller.computePlanId(plan);
+    } catch (RequestException error) {
+      return CompletableFuture.failedFuture(error);
+    }
+    Permit permit = limiter.acquirePermit(id, isUrgent(plan), deadlineNanos);
     try {
       // Only the copy can be cancelled, so the task always runs and releases its permit.
-      return callAsync(() -> sendPlan(plan, deadlineNanos)).copy();
+      return callAsync(() -> sendPlan(plan, id, permit, deadlineNanos)).copy();
     } catch (RequestException error) {
-      inFlightPermits.release();
+      permit.close();
       throw error;
     }
   }
 
   FlightAnswer submitFlight(Plan flight, Duration maxDelay) {
-    long deadlineNanos = acquirePermit();
-    try {
-      return sendFlight(flight, maxDelay, deadlineNanos);
-    } finally {
-      inFlightPermits.release();
+    long deadlineNanos = createDeadlineNanos();
+    PlanId id = caller.computePlanId(flight);
+    try (Permit _ = limiter.acquirePermit(id, isUrgent(flight), deadlineNanos)) {
+      return sendFlight(
+          flight, id, maxDelay, new WriteState(/* isPossiblySaved= */ false), deadlineNanos);
     }
   }
 
   List<CompletableFuture<FlightAnswer>> submitFlights(List<Plan> flights, Duration maxDelay) {
     List<CompletableFuture<FlightAnswer>> outcomes = new ArrayList<>();
+    long deadlineNanos = createDeadlineNanos();
     while (outcomes.size() < flights.size()) {
       List<Plan> batch = selectBatch(flights.subList(outcomes.size(), flights.size()));
       try {
-        outcomes.addAll(sendBatch(batch, maxDelay));
+        outcomes.addAll(sendBatch(batch, maxDelay, deadlineNanos));
       } catch (RequestException error) {
         batch.forEach(_ -> outcomes.add(CompletableFuture.failedFuture(error)));
       }
+      // The number of flights is unlimited, so the timeout restarts while all get a final answer.
+      if (outcomes.subList(outcomes.size() - batch.size(), outcomes.size()).stream()
+          .noneMatch(PlanSubmitter::hasFailedTransiently)) {
+        deadlineNanos = createDeadlineNanos();
+      }
     }
     return outcomes;
+  }
+
+  private static boolean hasFailedTransiently(CompletableFuture<FlightAnswer> outcome) {
+    return outcome.isCompletedExceptionally()
+        && outcome.exceptionNow() instanceof RequestException error
+        && isTransient(error.getCode());
+  }
+
+  private static boolean isTransient(ErrorCode code) {
+    return code.getHttpStatus() >= ErrorCode.OVERLOADED.getHttpStatus();
   }
 
   /** Returns the first flights, as many as one request can take. An invalid one is alone. */
@@ -110,78 +138,91 @@ final class PlanSubmitter implements AutoCloseable {
         Map.of("flights", flights.stream().map(flight -> Map.of("plan", flight)).toList()));
   }
 
-  private List<CompletableFuture<FlightAnswer>> sendBatch(List<Plan> flights, Duration maxDelay) {
-    long deadlineNanos = acquirePermit();
-    try {
+  private List<CompletableFuture<FlightAnswer>> sendBatch(
+      List<Plan> flights, Duration maxDelay, long deadlineNanos) {
+    PlanId routingId = caller.computePlanId(flights.getFirst());
+    boolean isUrgent = flights.stream().anyMatch(PlanSubmitter::isUrgent);
+    try (Permit _ = limiter.acquirePermit(routingId, isUrgent, deadlineNanos)) {
+      WriteState write = new WriteState(/* isPossiblySaved= */ false);
       List<FlightBatchAnswer.Result> results =
           caller
               .sendWrite(
-                  caller.computePlanId(flights.getFirst()),
+                  routingId,
                   ApiRequest.createTarget(
                       "/v1/flights/batch", "max_delay_seconds", maxDelay.toSeconds()),
                   formatBatch(flights),
+                  write,
                   FlightBatchAnswer.class,
                   deadlineNanos)
               .results();
       List<CompletableFuture<FlightAnswer>> outcomes = new ArrayList<>();
       for (Plan flight : flights) {
         FlightBatchAnswer.Result result = results.get(outcomes.size());
+        WriteState flightWrite = new WriteState(write.isPossiblySaved());
         outcomes.add(
             CompletableFuture.supplyAsync(
-                () -> finishFlight(flight, result, maxDelay, deadlineNanos),
+                () -> finishFlight(flight, result, maxDelay, flightWrite, deadlineNanos),
                 Thread::startVirtualThread));
       }
       outcomes.forEach(outcome -> outcome.handle((_, _) -> true).join());
       return outcomes;
-    } finally {
-      inFlightPermits.release();
     }
   }
 
   /**
-   * Resends a flight alone after a transient failure. An earlier attempt of its batch may have
-   * saved it, so a further failure leaves its outcome unknown.
+   * Resends a flight alone after a transient failure. {@code write} covers its batch's attempts.
    */
   private FlightAnswer finishFlight(
-      Plan flight, FlightBatchAnswer.Result result, Duration maxDelay, long deadlineNanos) {
+      Plan flight,
+      FlightBatchAnswer.Result result,
+      Duration maxDelay,
+      WriteState write,
+      long deadlineNanos) {
     if (!(result.error() instanceof ErrorAnswer.Detail error)) {
       return acceptFlight(Objects.requireNonNull(result.flight()));
     }
-    for (ErrorCode code : ErrorCode.values()) {
-      if (code.getApiName().equals(error.code())
-          && code.getHttpStatus() < ErrorCode.OVERLOADED.getHttpStatus()) {
+    ErrorCode code =
+        Stream.of(ErrorCode.values())
+            .filter(candidate -> candidate.getApiName().equals(error.code()))
+            .findFirst()
+            .orElse(ErrorCode.OUTCOME_UNKNOWN);
+    if (code == ErrorCode.OUTCOME_UNKNOWN) {
+      write.recordUnknownOutcome();
+    }
+    PlanId id;
+    try {
+      if (!isTransient(code)) {
         throw new RequestException(code, error.message());
       }
-    }
-    try {
-      return sendFlight(flight, maxDelay, deadlineNanos);
+      id = caller.computePlanId(flight);
     } catch (RequestException failure) {
-      throw new RequestException(
-          ErrorCode.OUTCOME_UNKNOWN,
-          "the flight may have been saved; send it again (%s)".formatted(failure.getMessage()));
+      throw write.resolveFailure(failure);
     }
+    return sendFlight(flight, id, maxDelay, write, deadlineNanos);
   }
 
-  private FlightAnswer sendFlight(Plan flight, Duration maxDelay, long deadlineNanos) {
+  private FlightAnswer sendFlight(
+      Plan flight, PlanId id, Duration maxDelay, WriteState write, long deadlineNanos) {
     return acceptFlight(
         caller.sendWrite(
-            caller.computePlanId(flight),
+            id,
             ApiRequest.createTarget("/v1/flights", "max_delay_seconds", maxDelay.toSeconds()),
             ResponseJson.formatResponse(Map.of("plan", flight)),
+            write,
             FlightAnswer.class,
             deadlineNanos));
   }
 
   private FlightAnswer acceptFlight(FlightAnswer answer) {
     SubmitAnswer verdict = Objects.requireNonNull(answer.verdict());
-    session.advanceToken(verdict.session());
+    session.acceptToken(verdict.session());
     requireUnreplaced(answer.plan(), verdict);
     return answer;
   }
 
   SubmitAnswer amendPlan(PlanId id, AmendRequest request) {
-    long deadlineNanos = acquirePermit();
-    try {
+    long deadlineNanos = createDeadlineNanos();
+    try (Permit _ = limiter.acquirePermit(id, /* isUrgent= */ true, deadlineNanos)) {
       SubmitAnswer answer =
           sendSubmission(
               id,
@@ -192,25 +233,22 @@ final class PlanSubmitter implements AutoCloseable {
         throw new InactivePlanException(answer.id(), replacedBy, answer.current(), answer);
       }
       return answer;
-    } finally {
-      inFlightPermits.release();
     }
   }
 
-  PlanAnswer closeArea(Plan closure, Instant asOf) {
-    long deadlineNanos = acquirePermit();
-    try {
+  PlanAnswer closeArea(Plan closure, Instant asOf, long deadlineNanos) {
+    PlanId id = caller.computePlanId(closure);
+    try (Permit _ = limiter.acquirePermit(id, /* isUrgent= */ true, deadlineNanos)) {
       PlanAnswer answer =
           caller.sendWrite(
-              caller.computePlanId(closure),
+              id,
               ApiRequest.createTarget("/v1/closures", "as_of", asOf),
               PlanWriter.DEFAULT.formatPlan(closure),
+              new WriteState(/* isPossiblySaved= */ false),
               PlanAnswer.class,
               deadlineNanos);
-      session.advanceToken(answer.session());
+      session.acceptToken(answer.session());
       return answer;
-    } finally {
-      inFlightPermits.release();
     }
   }
 
@@ -227,35 +265,23 @@ final class PlanSubmitter implements AutoCloseable {
     executor.close();
   }
 
-  /** Returns the time until which the submission waits for its verdict. */
-  private long acquirePermit() {
-    long deadlineNanos = System.nanoTime() + config.timeout().toNanos();
-    try {
-      if (!inFlightPermits.tryAcquire(config.timeout().toNanos(), TimeUnit.NANOSECONDS)) {
-        throw new RequestException(
-            ErrorCode.OVERLOADED,
-            "%d submissions are still unfinished after %s; the plan was not sent"
-                .formatted(config.maxInFlightCount(), config.timeout()));
-      }
-      return deadlineNanos;
-    } catch (InterruptedException error) {
-      throw RequestSender.createInterruption();
-    }
+  private long createDeadlineNanos() {
+    return System.nanoTime() + config.timeout().toNanos();
+  }
+
+  private static boolean isUrgent(Plan plan) {
+    return plan.isEmergency()
+        || plan.options().amendment() != null
+        || !plan.constraints().isEmpty();
   }
 
   /** Releases the permit that the caller acquired. */
-  private SubmitAnswer sendPlan(Plan plan, long deadlineNanos) {
-    try {
+  private SubmitAnswer sendPlan(Plan plan, PlanId id, Permit permit, long deadlineNanos) {
+    try (permit) {
       SubmitAnswer answer =
-          sendSubmission(
-              caller.computePlanId(plan),
-              "/v1/plans",
-              PlanWriter.DEFAULT.formatPlan(plan),
-              deadlineNanos);
+          sendSubmission(id, "/v1/plans", PlanWriter.DEFAULT.formatPlan(plan), deadlineNanos);
       requireUnreplaced(plan, answer);
       return answer;
-    } finally {
-      inFlightPermits.release();
     }
   }
 
@@ -265,9 +291,26 @@ final class PlanSubmitter implements AutoCloseable {
     // The node acknowledges within the attempt's timeout, even if the verdict is late.
     String target =
         ApiRequest.createTarget(path, "wait_ms", config.attemptTimeout().toMillis() / 2);
-    SubmitAnswer answer = caller.sendSteeredWrite(routingId, target, body, deadlineNanos);
-    session.advanceToken(answer.session());
-    return answer.status() == PlanStatus.PENDING ? pollVerdict(answer, deadlineNanos) : answer;
+    Function<WriteState, SubmitAnswer> send =
+        write -> caller.sendSteeredWrite(routingId, target, body, write, deadlineNanos);
+    SubmitAnswer answer = send.apply(new WriteState(/* isPossiblySaved= */ false));
+    session.acceptToken(answer.session());
+    return answer.status() == PlanStatus.PENDING
+        ? pollVerdict(answer, send, deadlineNanos)
+        : answer;
+  }
+
+  /** Only the answer to a submission lists the closures that an emergency crosses. */
+  private static SubmitAnswer addCrossedClosures(
+      SubmitAnswer verdict, Function<WriteState, SubmitAnswer> resend) {
+    try {
+      return resend.apply(new WriteState(/* isPossiblySaved= */ true)).closed()
+              instanceof List<ClosedArea> closed
+          ? verdict.withClosures(closed)
+          : verdict;
+    } catch (RequestException _) {
+      return verdict;
+    }
   }
 
   private static void requireUnreplaced(Plan plan, SubmitAnswer answer) {
@@ -278,22 +321,29 @@ final class PlanSubmitter implements AutoCloseable {
   }
 
   /** The plan is saved, so a failed read leaves it pending, unless a restore has lost it. */
-  private SubmitAnswer pollVerdict(SubmitAnswer acknowledgement, long deadlineNanos) {
+  private SubmitAnswer pollVerdict(
+      SubmitAnswer acknowledgement, Function<WriteState, SubmitAnswer> resend, long deadlineNanos) {
     try {
       while (deadlineNanos - System.nanoTime() > 0) {
         PlanAnswer answer =
             caller.readPlan(acknowledgement.id(), Consistency.DEFAULT, deadlineNanos);
         if (answer.status() != PlanStatus.PENDING) {
-          return new SubmitAnswer(
-              answer.id(),
-              answer.status(),
-              answer.active(),
-              answer.position(),
-              session.getToken(),
-              answer.conflict(),
-              answer.replacedBy(),
-              answer.current(),
-              answer.originalId());
+          SubmitAnswer verdict =
+              new SubmitAnswer(
+                  answer.id(),
+                  answer.status(),
+                  answer.active(),
+                  answer.position(),
+                  session.getToken(),
+                  answer.conflict(),
+                  answer.replacedBy(),
+                  answer.current(),
+                  answer.originalId());
+          return Boolean.TRUE.equals(answer.active())
+                  && answer.plan() instanceof Plan plan
+                  && plan.isEmergency()
+              ? addCrossedClosures(verdict, resend)
+              : verdict;
         }
         RequestSender.sleepWithJitter(POLL_DELAY);
       }

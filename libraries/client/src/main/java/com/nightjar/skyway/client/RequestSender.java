@@ -21,6 +21,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLHandshakeException;
@@ -35,6 +36,7 @@ final class RequestSender {
   // For at least this long after a failure or a 503, an address is tried after all others.
   private static final Duration FAILURE_SUSPICION = Duration.ofSeconds(10);
   private static final Duration REFUSAL_SUSPICION = Duration.ofSeconds(2);
+  private static final Duration MAX_SILENCE = Duration.ofSeconds(1);
 
   /** A large transfer on a slow link delays the probes too, so later attempts get their timeout. */
   private static final int MAX_ABANDONED_COUNT = 2;
@@ -94,6 +96,13 @@ final class RequestSender {
         .sendUntilAnswered(endpoints);
   }
 
+  /** Fails if a restore has lost {@code sessionToken}. It waits for no shard. */
+  void checkSession(List<URI> endpoints, Supplier<String> sessionToken, long deadlineNanos) {
+    var _ =
+        sendRequest(
+            endpoints, new ApiRequest("/v1/cluster", null, sessionToken, null), deadlineNanos);
+  }
+
   void reportFailure(URI endpoint) {
     selector.recordFailure(endpoint, FAILURE_SUSPICION);
   }
@@ -102,9 +111,13 @@ final class RequestSender {
     return URI.create(response.uri().getScheme() + "://" + response.uri().getRawAuthority());
   }
 
-  /** Sleeps for 1 to 1.5 times {@code delay}, so that clients do not retry in step. */
   static void sleepWithJitter(Duration delay) throws InterruptedException {
-    TimeUnit.NANOSECONDS.sleep(
+    Thread.sleep(addJitter(delay));
+  }
+
+  /** Returns 1 to 1.5 times {@code delay}, so that clients do not retry in step. */
+  private static Duration addJitter(Duration delay) {
+    return Duration.ofNanos(
         (long) (delay.toNanos() * ThreadLocalRandom.current().nextDouble(1, 1.5)));
   }
 
@@ -176,7 +189,7 @@ final class RequestSender {
     private RequestException lastFailure =
         new RequestException(ErrorCode.UNAVAILABLE, "the timeout ended before the first attempt");
     private Duration retryDelay = ROUND_DELAY;
-    private boolean isPossiblySaved;
+    private final WriteState write;
     private int abandonedCount;
 
     /** Whether the last attempt reached a node, so that the next one is a retry. */
@@ -189,6 +202,7 @@ final class RequestSender {
         long deadlineNanos) {
       this.deadlineNanos = deadlineNanos;
       this.request = request;
+      write = Objects.requireNonNullElseGet(request.write(), () -> new WriteState(false));
       this.handler = handler;
       this.errorBodyReader = errorBodyReader;
     }
@@ -224,8 +238,7 @@ final class RequestSender {
                     "none of the %d endpoints answers; the last was %s"
                         .formatted(endpoints.size(), lastFailure.getMessage()));
           }
-          requireRemainingTime(retryDelay);
-          sleepWithJitter(retryDelay);
+          awaitRetry(retryDelay);
         }
       } catch (InterruptedException error) {
         Thread.currentThread().interrupt();
@@ -233,14 +246,7 @@ final class RequestSender {
             request.isWrite() ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.UNAVAILABLE,
             "the request was interrupted");
       } catch (RuntimeException error) {
-        // A refusal is about its own attempt, and says nothing of an earlier one.
-        throw isPossiblySaved
-            ? new RequestException(
-                ErrorCode.OUTCOME_UNKNOWN,
-                "the plan may have been saved; send the same plan again ("
-                    + error.getMessage()
-                    + ")")
-            : error;
+        throw write.resolveFailure(error);
       }
     }
 
@@ -248,12 +254,13 @@ final class RequestSender {
     private @Nullable HttpResponse<T> sendAttempt(URI endpoint, List<URI> alternatives)
         throws InterruptedException {
       long startNanos = System.nanoTime();
+      String sessionToken = request.sessionToken().get();
       HttpResponse<T> response;
       try {
         response =
             transport.sendRequest(
                 endpoint,
-                request,
+                request.withSessionToken(sessionToken),
                 handler,
                 Duration.ofNanos(deadlineNanos - startNanos),
                 sinceNanos ->
@@ -266,10 +273,16 @@ final class RequestSender {
                 || error instanceof ConnectException
                 || error instanceof HttpConnectTimeoutException
                 || error instanceof SSLHandshakeException;
-        isPossiblySaved |= request.isWrite() && !isUnsent;
+        if (request.isWrite() && !isUnsent) {
+          write.recordUnknownOutcome();
+        }
         hasReachedNode = !isUnsent;
         lastFailure = new RequestException(ErrorCode.UNAVAILABLE, describeFailure(endpoint, error));
-        reportFailure(endpoint);
+        // The end of the call's timeout is no failure of a node that answers other requests.
+        if (deadlineNanos - System.nanoTime() > 0
+            || !transport.hasAnsweredWithin(endpoint, MAX_SILENCE)) {
+          reportFailure(endpoint);
+        }
         return null;
       }
       // Another service at a wrong endpoint answers with a client error.
@@ -290,14 +303,16 @@ final class RequestSender {
         case HISTORY_LOST -> {
           // After an unknown outcome the caller gets that instead, so its next call reports the
           // loss.
-          if (!isPossiblySaved && failure.getMessage().startsWith("Skyway-Session")) {
-            lostTokenHandler.accept(request.sessionToken());
+          if (!write.isPossiblySaved() && failure.getMessage().startsWith("Skyway-Session")) {
+            lostTokenHandler.accept(sessionToken);
           }
           throw failure;
         }
         default -> throw failure;
       }
-      isPossiblySaved |= request.isWrite() && failure.getCode() == ErrorCode.OUTCOME_UNKNOWN;
+      if (request.isWrite() && failure.getCode() == ErrorCode.OUTCOME_UNKNOWN) {
+        write.recordUnknownOutcome();
+      }
       lastFailure =
           new RequestException(
               failure.getCode() == ErrorCode.OVERLOADED
@@ -314,9 +329,14 @@ final class RequestSender {
 
     private void awaitRetryBudget() throws InterruptedException {
       while (hasReachedNode && !retryBudget.tryAcquireRetry()) {
-        requireRemainingTime(ROUND_DELAY);
-        sleepWithJitter(ROUND_DELAY);
+        awaitRetry(ROUND_DELAY);
       }
+    }
+
+    private void awaitRetry(Duration delay) throws InterruptedException {
+      requireRemainingTime(delay);
+      TimeUnit.NANOSECONDS.sleep(
+          Math.min(addJitter(delay).toNanos(), deadlineNanos - System.nanoTime()));
     }
 
     private void requireRemainingTime(Duration duration) {

@@ -35,19 +35,17 @@ final class ServiceClock {
         return sample.serviceTime().plus(age);
       }
     }
-    Instant serviceTime = requestTime();
+    Instant serviceTime = requestTime(sender.createDeadlineNanos());
     lastSample = new Sample(Instant.now(), serviceTime);
     return serviceTime;
   }
 
   /** A node that does not vote yet has only its own clock. */
-  Instant requestTime() {
+  Instant requestTime(long deadlineNanos) {
     List<URI> endpoints = layout.getView().router().listAllEndpoints();
-    long deadlineNanos = sender.createDeadlineNanos();
     while (deadlineNanos - System.nanoTime() > 0) {
       HttpResponse<byte[]> response =
-          sender.sendRequest(
-              endpoints, new ApiRequest("/v1/recovery", null, "", false), deadlineNanos);
+          sender.sendRequest(endpoints, new ApiRequest("/v1/recovery", null), deadlineNanos);
       RecoveryAnswer answer = RequestSender.parseResponse(response.body(), RecoveryAnswer.class);
       if (answer.voting()) {
         return answer.serviceTime();

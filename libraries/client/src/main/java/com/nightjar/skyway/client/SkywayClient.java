@@ -130,8 +130,8 @@ public final class SkywayClient implements AutoCloseable {
 
   /**
    * Starts {@link #submitPlan}. It blocks while {@link ClientConfig#maxInFlightCount} submissions
-   * are unfinished, which slows a producer to the rate of the cluster. Cancelling the future does
-   * not stop the submission.
+   * to the plan's shard are unfinished, which slows a producer to the rate of the cluster.
+   * Cancelling the future does not stop the submission.
    */
   public CompletableFuture<SubmitAnswer> submitPlanAsync(Plan plan) {
     return submitter.submitPlanAsync(plan);
@@ -148,7 +148,8 @@ public final class SkywayClient implements AutoCloseable {
 
   /**
    * Files any number of flights in as few requests as hold them. Each returned future is complete,
-   * with what {@link #submitFlight} would return or throw for that flight.
+   * with what {@link #submitFlight} would return or throw for that flight. The timeout restarts
+   * after each request whose flights all got a verdict or a final refusal.
    */
   public List<CompletableFuture<FlightAnswer>> submitFlights(
       List<Plan> flights, Duration maxDelay) {
@@ -161,7 +162,8 @@ public final class SkywayClient implements AutoCloseable {
    */
   public PlanAnswer closeArea(Plan closure) {
     // A cached time may precede this client's own reopening, which would then undo the call.
-    return submitter.closeArea(closure, clock.requestTime());
+    long deadlineNanos = sender.createDeadlineNanos();
+    return submitter.closeArea(closure, clock.requestTime(deadlineNanos), deadlineNanos);
   }
 
   /** Returns the plans to cancel to reopen a closure, given any id from {@link #closeArea}. */
@@ -297,9 +299,10 @@ public final class SkywayClient implements AutoCloseable {
             id,
             "/v1/plans/" + id + "/review",
             body,
+            new WriteState(/* isPossiblySaved= */ false),
             ReviewAnswer.class,
             sender.createDeadlineNanos());
-    session.advanceToken(answer.session());
+    session.acceptToken(answer.session());
     return answer;
   }
 

@@ -14,6 +14,7 @@ import com.nightjar.skyway.api.PlanReader;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.model.AirspaceConfig;
+import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
@@ -23,10 +24,13 @@ import com.sun.net.httpserver.HttpExchange;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -34,6 +38,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A call reports what happened to its plan, completely and within its timeout. */
@@ -41,12 +46,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ClientOutcomeTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(4);
   private static final String POSITION = Positions.formatPosition(5);
-  private static final Plan FLIGHT =
-      parsePlan(
-          """
-          {"operator": "acme", "reference": "a", "reservations": [{"cells": ["8926cb91287ffff"],
-           "layers": [1], "start": "2027-01-01T00:00:00Z", "end": "2027-01-01T00:01:00Z"}]}
-          """);
+  private static final String FLIGHT_JSON =
+      """
+      {"operator": "acme", "reference": "a", "reservations": [{"cells": ["8926cb91287ffff"],
+       "layers": [1], "start": "2027-01-01T00:00:00Z", "end": "2027-01-01T00:01:00Z"}]}
+      """;
+  private static final Plan FLIGHT = parsePlan(FLIGHT_JSON);
   private static final Plan CLOSURE =
       parsePlan(
           """
@@ -165,6 +170,154 @@ class ClientOutcomeTest {
     cluster.airspace = AirspaceJson.parseAirspace(airspace.getBytes(UTF_8)).getConfig();
     cluster.responder = (_, exchange) -> writeResponse(exchange, PlanStatus.ADMITTED);
     assertThat(client.submitPlan(CLOSURE).status()).isEqualTo(PlanStatus.ADMITTED);
+  }
+
+  @Test
+  void acceptsCorridorThatItsNodeLacks() {
+    String airspace =
+        """
+        {"corridor_networks": [
+          {"name": "dallas", "corridors": [{"name": "north", "cells": ["8926cb91287ffff"]}]}]}
+        """;
+    cluster.latestAirspace = AirspaceJson.parseAirspace(airspace.getBytes(UTF_8)).getConfig();
+    cluster.responder = (_, exchange) -> writeResponse(exchange, PlanStatus.ADMITTED);
+    assertThat(client.submitPlan(CLOSURE).status()).isEqualTo(PlanStatus.ADMITTED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "false, unauthenticated, UNAUTHENTICATED",
+    "true, unauthenticated, OUTCOME_UNKNOWN",
+    "false, unavailable, FORBIDDEN",
+    "true, unavailable, OUTCOME_UNKNOWN",
+    "false, outcome_unknown, OUTCOME_UNKNOWN"
+  })
+  void reportsFlightOfBatchAsRefusedOnlyIfEveryAttemptWas(
+      boolean isFirstAnswerLost, String resultCode, ErrorCode expectedCode) {
+    cluster.responder =
+        (request, exchange) -> {
+          if (!request.target().contains("batch")) {
+            writeError(exchange, ErrorCode.FORBIDDEN);
+          } else if (!isFirstAnswerLost || cluster.requests.size() > 1) {
+            ErrorAnswer result = new ErrorAnswer(new ErrorAnswer.Detail(resultCode, "scripted"));
+            writeJson(exchange, 200, Map.of("results", List.of(result)));
+          }
+        };
+    assertThat(client.submitFlights(List.of(FLIGHT), Duration.ZERO).getFirst().exceptionNow())
+        .hasFieldOrPropertyWithValue("code", expectedCode);
+  }
+
+  @Test
+  void sharesOneTimeoutAmongBatchesThatFail() {
+    cluster.responder = (_, _) -> new CountDownLatch(1).await();
+    // Flights with one reference are sent in separate batches.
+    assertThat(client.submitFlights(List.of(FLIGHT, FLIGHT, FLIGHT), Duration.ZERO))
+        .extracting(outcome -> ((RequestException) outcome.exceptionNow()).getCode())
+        .containsExactly(ErrorCode.OUTCOME_UNKNOWN, ErrorCode.UNAVAILABLE, ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void listsCrossedClosuresOfEmergencyThatWasPending() {
+    PlanId id = new PlanId(1, 2, 3);
+    Plan emergency = createEmergency();
+    cluster.responder =
+        (request, exchange) -> {
+          Map<String, Object> answer =
+              new HashMap<>(
+                  Map.of("id", id, "status", "admitted", "active", true, "session", POSITION));
+          if (cluster.requests.size() == 1) {
+            answer.put("status", "pending");
+          } else if (request.body().isEmpty()) {
+            answer.put("plan", emergency);
+          } else {
+            answer.put("closed", List.of(Map.of("plan", new PlanId(4, 5, 6))));
+          }
+          writeJson(exchange, 200, answer);
+        };
+    assertThat(client.submitPlan(emergency).closed()).hasSize(1);
+  }
+
+  @Test
+  void stalledPlansDelayNeitherOtherShardNorEmergency() {
+    Plan otherShardFlight = createFlightOfOtherShard();
+    CountDownLatch endOfOutage = new CountDownLatch(1);
+    cluster.responder =
+        (request, exchange) -> {
+          if (request.body().contains("stalled")) {
+            endOfOutage.await();
+          }
+          writeResponse(exchange, PlanStatus.ADMITTED);
+        };
+    Duration timeout = Duration.ofSeconds(30);
+    cluster.healthStatus = 200;
+    try (SkywayClient limitedClient =
+        SkywayClient.connect(
+            cluster.createConfig().withTimeouts(timeout, timeout).withMaxInFlightCount(1))) {
+      var stalled = limitedClient.submitPlanAsync(FLIGHT.withReference("stalled"));
+      limitedClient.submitPlan(otherShardFlight);
+      limitedClient.submitPlan(createEmergency());
+      assertThat(stalled).isNotDone();
+      endOfOutage.countDown();
+    }
+  }
+
+  @Test
+  void keepsNodeThatAnswersProbesWhenTimeoutEnds() {
+    cluster.healthStatus = 200;
+    cluster.responder =
+        (request, exchange) -> {
+          if (request.body().contains("queued")) {
+            new CountDownLatch(1).await();
+          }
+          writeResponse(exchange, PlanStatus.ADMITTED);
+        };
+    assertFailure(
+        () -> client.submitPlan(FLIGHT.withReference("queued")), ErrorCode.OUTCOME_UNKNOWN);
+    client.submitPlan(FLIGHT);
+    assertThat(cluster.requests)
+        .extracting(MockCluster.Request::node)
+        .allMatch(node -> node.startsWith("home"));
+  }
+
+  @Test
+  void deliversReopeningThatRepeatsEarlyClosure() throws InterruptedException {
+    String events =
+        """
+        data: {"type":"closure","position":"%1$s","plan":{"position":"%2$s"},"covered":["%4$s"]}
+
+        data: {"type":"closure","position":"%2$s","plan":{"position":"%2$s"},"covered":["%4$s"],"reopened":["%5$s"]}
+
+        data: {"type":"progress","position":"%3$s"}
+        """
+            .formatted(
+                POSITION,
+                Positions.formatPosition(7),
+                Positions.formatPosition(8),
+                new PlanId(1, 2, 3),
+                new PlanId(4, 5, 6));
+    cluster.responder = (_, exchange) -> writeEvent(exchange, events);
+    try (Feed feed = client.openFeed(POSITION)) {
+      assertThat(List.of(feed.takeEvent(), feed.takeEvent()))
+          .extracting(FeedEvent::reopened)
+          .containsExactly(null, List.of(new PlanId(4, 5, 6)));
+    }
+  }
+
+  @Test
+  void deliversEventWhoseTransferOutlastsIdleTimeout() throws InterruptedException {
+    cluster.responder =
+        (_, exchange) -> {
+          exchange.sendResponseHeaders(200, 0);
+          String event = "data: {\"type\":\"progress\",\"position\":\"" + POSITION + "\"}\n\n";
+          for (byte character : event.getBytes(UTF_8)) {
+            exchange.getResponseBody().write(character);
+            exchange.getResponseBody().flush();
+            Thread.sleep(TIMEOUT.plusSeconds(1).dividedBy(event.length()));
+          }
+        };
+    try (Feed feed = client.openFeed(null)) {
+      assertThat(feed.takeEvent().position()).isEqualTo(POSITION);
+    }
   }
 
   @Test
@@ -326,6 +479,21 @@ class ClientOutcomeTest {
       command.submitPlan(FLIGHT);
       assertFailure(() -> dispatcher.submitPlan(FLIGHT), ErrorCode.HISTORY_LOST);
     }
+  }
+
+  private Plan createFlightOfOtherShard() {
+    ToIntFunction<Plan> getShard =
+        plan -> cluster.shardMap.getShard(client.computePlanId(plan).getHomeZone());
+    return IntStream.range(0, 60)
+        .mapToObj(latitude -> Cells.formatCell(Cells.H3.latLngToCell(latitude, -100, 9)))
+        .map(cell -> parsePlan(FLIGHT_JSON.replace("8926cb91287ffff", cell)))
+        .filter(plan -> getShard.applyAsInt(plan) != getShard.applyAsInt(FLIGHT))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static Plan createEmergency() {
+    return parsePlan(FLIGHT_JSON.replace("\"operator\"", "\"emergency\": true, \"operator\""));
   }
 
   private static void assertFailure(ThrowingCallable call, ErrorCode expectedCode) {

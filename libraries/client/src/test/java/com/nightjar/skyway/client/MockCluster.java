@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -48,6 +49,12 @@ final class MockCluster implements AutoCloseable {
   final Set<String> silentNodes = ConcurrentHashMap.newKeySet();
   volatile int healthStatus = 503;
   volatile AirspaceConfig airspace = AirspaceConfig.DEFAULT;
+
+  /** If set, {@link #airspace} is that of a node that lags. */
+  volatile AirspaceConfig latestAirspace;
+
+  /** The session tokens that a restore has lost. */
+  final Set<String> lostTokens = ConcurrentHashMap.newKeySet();
 
   private final Map<String, HttpServer> serverByNode = new HashMap<>();
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
@@ -127,12 +134,24 @@ final class MockCluster implements AutoCloseable {
       if (silentNodes.contains(node)) {
         new CountDownLatch(1).await();
       }
+      if (request.session() != null && lostTokens.contains(request.session())) {
+        writeJson(
+            exchange,
+            503,
+            ErrorAnswer.of(new RequestException(ErrorCode.HISTORY_LOST, "Skyway-Session is lost")));
+        return;
+      }
       switch (request.target()) {
         case "/v1/cluster" ->
             writeJson(
                 exchange, 200, new ClusterAnswer(node, topology, shardMap, 0, null, List.of()));
         case "/v1/health" -> writeJson(exchange, healthStatus, Map.of());
         case "/v1/airspace" -> writeJson(exchange, 200, AirspaceJson.formatAirspace(airspace));
+        case "/v1/airspace?consistency=latest" ->
+            writeJson(
+                exchange,
+                200,
+                AirspaceJson.formatAirspace(Objects.requireNonNullElse(latestAirspace, airspace)));
         default -> {
           requests.add(request);
           responder.writeResponse(request, exchange);

@@ -1,0 +1,20 @@
+# The Java client's backlog delays healthy shards and abandons healthy nodes
+
+Reports: v5 clients 4, v5 clients 8
+Status: fixed
+
+An independent tester (a model) found two effects of the client's queue of 256 submissions:
+
+- While one shard had no majority, its plans kept all permits, and those of a healthy shard waited for a median of 23 s.
+- Under a quota, a plan that had spent most of its timeout in that queue timed out at a healthy node. The client then avoided the node for 10 s, and
+  filed 280 of 700 plans in other regions.
+
+**Fix.** Each shard has its own queue, and a second one for emergencies, amendments and closures (`InFlightLimiter`). Releasing the permit during the
+delay after a 503 was rejected: the number of unfinished plans would have no limit. The end of a call's timeout no longer counts against a node that has
+answered any request or probe in the last second.
+
+**Tests.** `ClientOutcomeTest` (`stalledPlansDelayNeitherOtherShardNorEmergency`, `keepsNodeThatAnswersProbesWhenTimeoutEnds`). The tester's scripts
+show both on 0.4.0.
+
+**Cost.** A client can have 512 submissions in flight for each shard. `submitPlanAsync` computes the plan's id in the caller's thread, since that
+selects the queue. A single thread that calls it still blocks at a failed shard's plan.

@@ -1,0 +1,50 @@
+package com.nightjar.skyway.client;
+
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.RequestException;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Limits the unfinished submissions. Each shard has its own queue, so that one shard's outage
+ * delays no other, and a second one for urgent submissions. It is thread-safe.
+ */
+final class InFlightLimiter {
+  /** One submission's share of the limit. */
+  interface Permit extends AutoCloseable {
+    @Override
+    void close();
+  }
+
+  private record QueueKey(int shard, boolean isUrgent) {}
+
+  private final int maxInFlightCount;
+  private final LayoutCache layout;
+  private final Map<QueueKey, Semaphore> permitsByQueue = new ConcurrentHashMap<>();
+
+  InFlightLimiter(int maxInFlightCount, LayoutCache layout) {
+    this.maxInFlightCount = maxInFlightCount;
+    this.layout = layout;
+  }
+
+  Permit acquirePermit(PlanId routingId, boolean isUrgent, long deadlineNanos) {
+    int shard = layout.getView().cluster().shardMap().getShard(routingId.getHomeZone());
+    Semaphore permits =
+        permitsByQueue.computeIfAbsent(
+            new QueueKey(shard, isUrgent), _ -> new Semaphore(maxInFlightCount, true));
+    try {
+      if (!permits.tryAcquire(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)) {
+        throw new RequestException(
+            ErrorCode.OVERLOADED,
+            "%d submissions to shard %d are still unfinished at the timeout; the plan was not sent"
+                .formatted(maxInFlightCount, shard));
+      }
+      return permits::release;
+    } catch (InterruptedException _) {
+      throw RequestSender.createInterruption();
+    }
+  }
+}

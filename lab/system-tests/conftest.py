@@ -3,13 +3,30 @@
 import inspect
 import os
 import subprocess
+import sys
 import warnings
+from importlib import import_module
+from pathlib import Path
+from shutil import copytree
+from types import ModuleType
 
 import pytest
 
 from cluster_harness import CURRENT_LAUNCHER, SetupError
 
 MAX_ATTEMPT_COUNT = 3
+
+
+@pytest.fixture(scope="session")
+def skyway(tmp_path_factory: pytest.TempPathFactory) -> ModuleType:
+    """The Python package, installed as the manual says."""
+    directory = tmp_path_factory.mktemp("python")
+    options = ["--quiet", "--no-index", "--no-deps", "--no-build-isolation", f"--target={directory / 'installed'}"]
+    source = copytree(Path(__file__).parents[2] / "libraries/python", directory / "source")
+    subprocess.run([sys.executable, "-m", "pip", "install", *options, source], check=True)
+    assert (directory / "installed/skyway/py.typed").exists()
+    sys.path.insert(0, str(directory / "installed"))
+    return import_module("skyway")
 
 
 def pytest_sessionstart(session: pytest.Session) -> None:

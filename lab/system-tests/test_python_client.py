@@ -1,6 +1,8 @@
 """The Python package, installed as the manual says, against real nodes."""
 
 import json
+import multiprocessing
+import pickle
 import signal
 import subprocess
 import sys
@@ -8,9 +10,7 @@ import threading
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from importlib import import_module
 from pathlib import Path
-from shutil import copytree
 
 import pytest
 
@@ -20,21 +20,30 @@ from cluster_harness.http_servers import QuietHandler, run_api_proxy, run_http_s
 PACKAGE_DIRECTORY = Path(__file__).parents[2] / "libraries/python"
 
 
-@pytest.fixture(scope="module")
-def skyway(tmp_path_factory):
-    directory = tmp_path_factory.mktemp("python")
-    options = ["--quiet", "--no-index", "--no-deps", "--no-build-isolation", f"--target={directory / 'installed'}"]
-    source = copytree(PACKAGE_DIRECTORY, directory / "source")
-    subprocess.run([sys.executable, "-m", "pip", "install", *options, source], check=True)
-    assert (directory / "installed/skyway/py.typed").exists()
-    sys.path.insert(0, str(directory / "installed"))
-    return import_module("skyway")
-
-
 def connect_client(skyway, cluster, operator="acme", **options):
     endpoints = [cluster.get_endpoint(name) for name in cluster.names]
     ca_file = cluster.cluster_directory / "ca.crt"
     return skyway.SkywayClient(endpoints, token=cluster.tokens[operator], ca_file=ca_file, **options)
+
+
+def run_scripted_node(create_response):
+    """create_response gets the path, the session and the parsed body, and returns the status and the body."""
+
+    class ScriptedHandler(QuietHandler):
+        def handle_request(self):
+            body = json.loads(self.rfile.read(int(self.headers.get("Content-Length", 0))) or "null")
+            status, answer = create_response(self.path, self.headers.get("Skyway-Session"), body)
+            self.send_response(status)
+            self.end_headers()
+            self.wfile.write(answer if isinstance(answer, bytes) else json.dumps(answer).encode())
+
+        do_GET = do_POST = handle_request
+
+    return run_http_server(ScriptedHandler)
+
+
+def create_error(code, message="scripted"):
+    return {"error": {"code": code, "message": message}}
 
 
 def test_types_are_those_of_the_openapi_file():
@@ -192,6 +201,99 @@ def test_malformed_endpoint_or_token_is_no_unknown_outcome(skyway, endpoint, tok
     with pytest.raises(ValueError, match="expected") as error:
         skyway.SkywayClient([endpoint], token=token, timeout_seconds=1).submit_plan(create_flight("a", 0))
     assert "secret" not in str(error.value)
+
+
+@pytest.mark.parametrize("first_call", ["submit_flights", "advance_session"])
+def test_one_call_reports_the_loss_of_a_restore(skyway, first_call):
+    is_restored = False
+
+    def create_response(path, session, _):
+        nonlocal is_restored
+        if is_restored and session == "5":
+            return 503, create_error("history_lost", "Skyway-Session is lost")
+        if "batch" in path:
+            is_restored = True
+            return 200, {"results": [create_error("outcome_unknown")]}
+        return 200, {"status": "admitted", "session": "9" if is_restored else "5"}
+
+    plan = create_flight("order", 0)
+    with run_scripted_node(create_response) as url, skyway.SkywayClient([url]) as client:
+        client.submit_plan(plan)
+        if first_call == "submit_flights":
+            assert isinstance(client.submit_flights([{"plan": plan}])[0], skyway.OutcomeUnknownError)
+        else:
+            is_restored = True
+            client.advance_session("9")
+        with pytest.raises(skyway.SkywayError, match="^history_lost"):
+            client.submit_plan(plan)
+        assert client.submit_plan(plan)["session"] == client.get_session() == "9"
+
+
+def test_batch_resends_only_its_unfinished_flights_until_one_timeout_ends(skyway):
+    result_by_reference = {
+        "admitted": {"verdict": {"status": "admitted", "session": "5"}},
+        "pending": {"verdict": {"status": "pending", "session": "5"}},
+        "forbidden": create_error("forbidden"),
+        "outcome_unknown": create_error("outcome_unknown"),
+    } | {f"unavailable-{index}": create_error("unavailable") for index in range(20)}
+    sent_references = Counter()
+
+    def create_response(path, _, body):
+        references = [flight["plan"]["reference"] for flight in body["flights"]] if "batch" in path else []
+        sent_references.update(references)
+        return 200, {"results": [result_by_reference[reference] for reference in references]}
+
+    with run_scripted_node(create_response) as url, skyway.SkywayClient([url], timeout_seconds=3) as client:
+        start_time = time.monotonic()
+        outcomes = client.submit_flights({"plan": create_flight(reference, 0)} for reference in result_by_reference)
+        assert time.monotonic() - start_time < 10
+    assert [outcome["verdict"]["status"] for outcome in outcomes[:2]] == ["admitted", "pending"]
+    assert [outcome.code for outcome in outcomes[2:4]] == ["forbidden", "outcome_unknown"]
+    assert sent_references["admitted"] == sent_references["forbidden"] == 1 < sent_references["pending"]
+
+
+def test_feed_resumes_at_the_iteration_after_an_error(skyway):
+    responses = [(403, create_error("forbidden")), (200, b'data: {"type": "progress", "position": "6"}\n\n')]
+    with (
+        run_scripted_node(lambda *_: responses.pop(0)) as url,
+        skyway.SkywayClient([url]) as client,
+        client.open_feed("5") as feed,
+    ):
+        with pytest.raises(skyway.SkywayError, match="^forbidden"):
+            next(feed)
+        assert next(feed)["position"] == "6"
+    assert list(feed) == []
+
+
+def test_forked_process_opens_its_own_connection(skyway):
+    class PortHandler(QuietHandler):
+        protocol_version = "HTTP/1.1"
+
+        def do_GET(self):
+            body = json.dumps({"port": self.client_address[1]}).encode()
+            self.send_response(200)
+            self.send_header("Content-Length", str(len(body)))
+            self.end_headers()
+            self.wfile.write(body)
+
+    context = multiprocessing.get_context("fork")
+    child_port = context.Value("i")
+    with run_http_server(PortHandler) as url, skyway.SkywayClient([url]) as client:
+        parent_port = client.read_json("/v1/status")["port"]
+        child = context.Process(target=lambda: setattr(child_port, "value", client.read_json("/v1/status")["port"]))
+        child.start()
+        child.join()
+    assert child.exitcode == 0 and child_port.value != parent_port
+
+
+def test_errors_can_be_pickled(skyway):
+    for error in (
+        skyway.SkywayError("forbidden", "no scope"),
+        skyway.OutcomeUnknownError("no answer"),
+        skyway.InactivePlanError({"id": "a", "replaced_by": "b"}),
+    ):
+        copy = pickle.loads(pickle.dumps(error))
+        assert (type(copy), str(copy), vars(copy)) == (type(error), str(error), vars(error))
 
 
 def test_token_is_never_sent_without_tls(skyway):

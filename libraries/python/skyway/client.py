@@ -1,20 +1,18 @@
 """The calls of an operator and of the authority."""
 
-import json
 import os
 import ssl
-import time
 from collections.abc import Callable, Iterable, Sequence
 from datetime import datetime
 from typing import Any, Self, cast
 from urllib.parse import quote, urlsplit
 
-import httpx
-
 from . import schema
-from .errors import InactivePlanError, OutcomeUnknownError, SkywayError
+from .batch import submit_batch
+from .errors import InactivePlanError, SkywayError
 from .feed import Feed
-from .sender import RETRY_DELAY_SECONDS, RETRYABLE_CODES, Parameters, Request, RequestSender
+from .sender import RETRY_DELAY_SECONDS, Parameters, Request, RequestSender, encode_body, wait_for_retry
+from .transport import Transport
 
 LATEST: Parameters = {"consistency": "latest"}
 
@@ -42,7 +40,7 @@ class SkywayClient:
             raise ValueError(f"endpoints is {endpoints!r}, expected a list of URLs with {' or '.join(schemes)}")
         self._resent_parameters: Parameters = {"resent": "true"} if is_resending else {}
         self._sender = RequestSender(
-            httpx.Client(verify=ssl.create_default_context(cafile=ca_file)),
+            Transport(ssl.create_default_context(cafile=ca_file)),
             [endpoint.rstrip("/") for endpoint in endpoints],
             (lambda: token) if isinstance(token, str) and token else token or None,
             timeout_seconds,
@@ -56,14 +54,14 @@ class SkywayClient:
         self.close()
 
     def close(self) -> None:
-        self._sender.http.close()
+        self._sender.transport.close()
 
     def get_session(self) -> str:
-        return self._sender.session
+        return self._sender.session.get_token()
 
     def advance_session(self, session: str) -> None:
         """Makes later calls reflect all that another client's `session` covers."""
-        self._sender.advance_session(session)
+        self._sender.session.adopt_token(session)
 
     def submit_plan(self, plan: schema.Plan) -> schema.SubmitAnswer:
         """Returns the verdict, or the status pending if the timeout ends first."""
@@ -89,18 +87,14 @@ class SkywayClient:
         self, flights: Iterable[schema.FlightRequest], max_delay_seconds: int | None = None
     ) -> list[schema.FlightAnswer | SkywayError]:
         """Files up to 256 flights, and returns what `submit_flight` would return or raise for each."""
-        parameters = self._create_filing_parameters(max_delay_seconds)
-        flights = list(flights)
-        answer = self._send_request("/v1/flights/batch", parameters, {"flights": flights}, is_write=True)
-        for result in answer["results"]:
-            self.advance_session(result.get("verdict", {}).get("session", ""))
-        return [self._finish_flight(*pair, max_delay_seconds) for pair in zip(flights, answer["results"], strict=True)]
+        return submit_batch(self._sender, list(flights), self._create_filing_parameters(max_delay_seconds))
 
     def close_area(self, plan: schema.Plan) -> schema.PlanAnswer:
         """Files a plan with one freeze, or extends the equal one of an earlier call."""
-        as_of = self.read_service_time().isoformat()
-        answer: schema.PlanAnswer = self._send_request("/v1/closures", {"as_of": as_of}, plan, is_write=True)
-        self.advance_session(answer["session"])
+        deadline = self._sender.create_deadline()
+        parameters = {"as_of": self._read_service_time(deadline).isoformat()}
+        answer: schema.PlanAnswer = self._send_request("/v1/closures", parameters, plan, True, deadline)
+        self._sender.session.accept_token(answer["session"])
         return answer
 
     def sync_zones(self, request: schema.ZoneSyncRequest) -> schema.ZoneSyncAnswer:
@@ -108,16 +102,17 @@ class SkywayClient:
 
         The sync undoes no change that is later than `as_of`, which defaults to the time of this call.
         """
-        is_write = not request.get("dry_run")
-        dated_request = request if "as_of" in request else {**request, "as_of": self.read_service_time().isoformat()}
+        is_write, deadline = not request.get("dry_run"), self._sender.create_deadline()
+        as_of = request.get("as_of") or self._read_service_time(deadline).isoformat()
+        answer: schema.ZoneSyncAnswer
         try:
-            answer: schema.ZoneSyncAnswer = self._send_request("/v1/zones/sync", {}, dated_request, is_write)
+            answer = self._send_request("/v1/zones/sync", {}, {**request, "as_of": as_of}, is_write, deadline)
         except SkywayError as error:
             # A node of release 0.4.0 refuses the field.
             if "as_of" in request or error.code != "invalid_request" or "as_of" not in str(error):
                 raise
-            answer = self._send_request("/v1/zones/sync", {}, request, is_write)
-        self.advance_session(answer.get("session", ""))
+            answer = self._send_request("/v1/zones/sync", {}, request, is_write, deadline)
+        self._sender.session.accept_token(answer.get("session", ""))
         return answer
 
     def check_plan(self, plan: schema.Plan) -> schema.CheckAnswer:
@@ -149,7 +144,7 @@ class SkywayClient:
 
     def read_service_time(self) -> datetime:
         """Returns the time by which the cluster judges windows, whatever this machine's clock shows."""
-        return datetime.fromisoformat(self._send_request("/v1/recovery", {})["service_time"])
+        return self._read_service_time(self._sender.create_deadline())
 
     def read_json(self, path: str, parameters: Parameters | None = None, body: object = None) -> Any:
         """Makes any other call that saves nothing: a GET, or a POST of `body`."""
@@ -161,9 +156,24 @@ class SkywayClient:
         """Opens the feed after a saved `Feed.after`, or else from now."""
         return Feed(self._sender, after)
 
-    def _send_request(self, path: str, parameters: Parameters, body: object = None, is_write: bool = False) -> Any:
+    def _send_request(
+        self,
+        path: str,
+        parameters: Parameters,
+        body: object = None,
+        is_write: bool = False,
+        deadline: float | None = None,
+    ) -> Any:
         request = Request(path, parameters, None if body is None else encode_body(body), is_write)
-        return self._sender.send_request(request, self._sender.create_deadline()).answer
+        return self._sender.send_request(request, deadline or self._sender.create_deadline()).answer
+
+    def _read_service_time(self, deadline: float) -> datetime:
+        """A node that does not vote yet has only its own clock."""
+        while not (reply := self._sender.send_request(Request("/v1/recovery"), deadline)).answer["voting"]:
+            self._sender.report_failure(reply.endpoint)
+            if not wait_for_retry(RETRY_DELAY_SECONDS, deadline):
+                raise SkywayError("unavailable", "no node knows the service time: all that answer are in recovery")
+        return datetime.fromisoformat(reply.answer["service_time"])
 
     def _create_filing_parameters(self, max_delay_seconds: int | None) -> Parameters:
         """The node acknowledges within an attempt's timeout, even if the verdict is late."""
@@ -178,10 +188,11 @@ class SkywayClient:
         answer = self._sender.send_request(request, deadline).answer
         while True:
             verdict = answer.get("verdict", answer)
-            self.advance_session(verdict["session"])
-            if verdict["status"] != "pending":
+            self._sender.session.accept_token(verdict["session"])
+            if verdict["status"] != "pending" or not wait_for_retry(RETRY_DELAY_SECONDS, deadline):
                 return answer
-            time.sleep(RETRY_DELAY_SECONDS)
+            # The acknowledgement has settled the earlier attempts.
+            request.may_be_saved = False
             try:
                 answer = self._sender.send_request(request, deadline).answer
             except SkywayError as error:
@@ -189,27 +200,11 @@ class SkywayClient:
                     raise
                 return answer
 
-    def _finish_flight(
-        self, flight: schema.FlightRequest, result: Any, max_delay_seconds: int | None
-    ) -> schema.FlightAnswer | SkywayError:
-        """Resends a flight alone after a transient failure, which an earlier attempt of its batch may have saved."""
-        match result:
-            case {"error": {"code": code, "message": message}} if code not in RETRYABLE_CODES:
-                return SkywayError(code, message)
-            case {"verdict": verdict} if verdict["status"] != "pending":
-                return InactivePlanError(verdict) if "replaced_by" in verdict else result
-        try:
-            return self.submit_flight(flight, max_delay_seconds)
-        except (InactivePlanError, OutcomeUnknownError) as error:
-            return error
-        except SkywayError as error:
-            return OutcomeUnknownError(str(error))
-
     def _read_pages(self, path: str, parameters: Parameters, body: object = None) -> list[schema.ListedPlan]:
         plans: list[schema.ListedPlan] = []
-        after = None
+        after, deadline = None, self._sender.create_deadline()
         while True:
-            page = self._send_request(path, {**parameters, **LATEST, "after": after}, body)
+            page = self._send_request(path, {**parameters, **LATEST, "after": after}, body, deadline=deadline)
             plans += page["plans"]
             if not (after := page.get("next_after")):
                 return plans
@@ -221,11 +216,6 @@ def is_valid_url(url: str, schemes: tuple[str, ...]) -> bool:
         return url.startswith(schemes) and bool(parts.hostname) and parts.port != 0
     except ValueError:
         return False
-
-
-def encode_body(body: object) -> bytes:
-    """A request may have 1 MiB, so it has no spaces and no escapes of letters."""
-    return json.dumps(body, ensure_ascii=False, separators=(",", ":")).encode()
 
 
 def get_plan_path(plan_id: str) -> str:

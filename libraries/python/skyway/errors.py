@@ -1,5 +1,7 @@
 """The failures of a call."""
 
+from typing import Any
+
 from .schema import CheckAnswer, SubmitAnswer
 
 
@@ -10,6 +12,14 @@ class SkywayError(Exception):
         super().__init__(f"{code}: {message}")
         self.code = code
         self.message = message
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """Unpickles without the constructor, whose parameters differ from `args`."""
+        return create_error, (type(self), self.args), self.__dict__
+
+
+def create_error(error_type: type[SkywayError], arguments: tuple[Any, ...]) -> SkywayError:
+    return error_type.__new__(error_type, *arguments)
 
 
 class OutcomeUnknownError(SkywayError):

@@ -1,6 +1,7 @@
 """The feed of verdicts and closures, which resumes on another node after a failure."""
 
 import json
+import os
 import time
 from collections.abc import Generator, Iterator
 from contextlib import closing
@@ -17,13 +18,15 @@ class Feed:
     """An iterator of events, with a progress event at least every second. One thread uses it.
 
     Each verdict arrives once, in position order. An early `replacement` or `closure` can arrive again.
-    `after` resumes the feed after the last event that the iterator has returned.
+    `after` resumes the feed after the last event that the iterator has returned. After an error, the next iteration
+    resumes there too.
     """
 
     def __init__(self, sender: RequestSender, after: str | None) -> None:
         self._sender = sender
         self.after = after
         self._events = self._read_events()
+        self._process_id = os.getpid()
         # The first event is progress. It fixes the start of a feed that starts now.
         if after is None:
             next(self._events)
@@ -32,7 +35,17 @@ class Feed:
         return self
 
     def __next__(self) -> FeedEvent:
-        return next(self._events)
+        # A forked process must not read from its parent's connection.
+        if self._process_id != os.getpid():
+            self._events, self._process_id = self._read_events(), os.getpid()
+        try:
+            return next(self._events)
+        except StopIteration:
+            raise
+        except BaseException:
+            # An exception ends a generator, but only `close` ends the feed.
+            self._events = self._read_events()
+            raise
 
     def __enter__(self) -> Self:
         return self

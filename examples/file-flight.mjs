@@ -9,10 +9,24 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 const MAX_ATTEMPT_COUNT = 12;
 const ATTEMPT_TIMEOUT_MS = 10_000;
-const UNKNOWN_OUTCOME_STATUSES = [202, 504];
-const RETRYABLE_STATUSES = [429, 503, ...UNKNOWN_OUTCOME_STATUSES];
+// Only these errors show that an attempt saved nothing. Any other may come from a gateway.
+const STATUS_BY_REFUSAL_CODE = {
+  invalid_request: 400,
+  unauthenticated: 401,
+  forbidden: 403,
+  not_found: 404,
+  archived: 410,
+  limit_exceeded: 413,
+  overloaded: 429,
+  unavailable: 503,
+  history_lost: 503,
+};
+const RETRYABLE_REFUSAL_CODES = ["overloaded", "unavailable"];
 
-const endpoints = (process.env.SKYWAY_ENDPOINT ?? "http://127.0.0.1:8000").split(",");
+const scheme = process.env.SKYWAY_TOKEN ? "https://" : "http://";
+const endpoints = (process.env.SKYWAY_ENDPOINT ?? "127.0.0.1:8000")
+  .split(",")
+  .map((endpoint) => (endpoint.includes("://") ? endpoint : scheme + endpoint));
 const operator = process.argv[2] ?? "acme";
 let session = "";
 
@@ -42,8 +56,8 @@ async function sendRequest(path, body) {
     if (answer.session > session) session = answer.session;
     if (response.status === 200) return answer;
     lastFailure = `${response.status} ${answer.error?.message ?? answer.status}`;
-    mayBeSaved ||= UNKNOWN_OUTCOME_STATUSES.includes(response.status);
-    if (!RETRYABLE_STATUSES.includes(response.status)) break;
+    if (STATUS_BY_REFUSAL_CODE[answer.error?.code] !== response.status) mayBeSaved = true;
+    else if (!RETRYABLE_REFUSAL_CODES.includes(answer.error.code)) break;
     await sleep(1000 * Number(response.headers.get("Retry-After") ?? 1));
   }
   if (mayBeSaved && path === "/v1/plans") {

@@ -12,10 +12,24 @@ import type { components, paths } from "./build/skyway-api.js";
 
 const MAX_ATTEMPT_COUNT = 12;
 const ATTEMPT_TIMEOUT_MS = 10_000;
-const UNKNOWN_OUTCOME_STATUSES = [202, 504];
-const RETRYABLE_STATUSES = [429, 503, ...UNKNOWN_OUTCOME_STATUSES];
+// Only these errors show that an attempt saved nothing. Any other may come from a gateway.
+const STATUS_BY_REFUSAL_CODE: Record<string, number> = {
+  invalid_request: 400,
+  unauthenticated: 401,
+  forbidden: 403,
+  not_found: 404,
+  archived: 410,
+  limit_exceeded: 413,
+  overloaded: 429,
+  unavailable: 503,
+  history_lost: 503,
+};
+const RETRYABLE_REFUSAL_CODES = ["overloaded", "unavailable"];
 
-const endpoints = (process.env.SKYWAY_ENDPOINT ?? "http://127.0.0.1:8000").split(",");
+const scheme = process.env.SKYWAY_TOKEN ? "https://" : "http://";
+const endpoints = (process.env.SKYWAY_ENDPOINT ?? "127.0.0.1:8000")
+  .split(",")
+  .map((endpoint) => (endpoint.includes("://") ? endpoint : scheme + endpoint));
 let session = "";
 
 /** Sends the same body until a node answers with 200. A repeated plan is the same plan. */
@@ -30,7 +44,7 @@ async function sendRequest(request: Request): Promise<Response> {
   let mayBeSaved = false;
   let lastFailure = "";
   for (let attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
-    let status = 504;
+    let refusalCode: string | undefined;
     let delaySeconds = 1;
     try {
       const response = await fetch(endpoints[endpointIndex] + pathname + search, {
@@ -43,16 +57,17 @@ async function sendRequest(request: Request): Promise<Response> {
       const answerSession = (answer.verdict ?? answer).session;
       if (answerSession > session) session = answerSession;
       if (response.status === 200) return Response.json(answer);
-      status = response.status;
+      const code = answer.error?.code;
+      if (STATUS_BY_REFUSAL_CODE[code] === response.status) refusalCode = code;
       delaySeconds = Number(response.headers.get("Retry-After") ?? 1);
-      lastFailure = `${status} ${answer.error?.message ?? "pending"}`;
+      lastFailure = `${response.status} ${answer.error?.message ?? "pending"}`;
     } catch (error) {
       lastFailure = String(error);
     }
-    mayBeSaved ||= body !== undefined && UNKNOWN_OUTCOME_STATUSES.includes(status);
-    if (!RETRYABLE_STATUSES.includes(status)) break;
+    if (refusalCode === undefined) mayBeSaved = body !== undefined;
+    else if (!RETRYABLE_REFUSAL_CODES.includes(refusalCode)) break;
     // Every region applies every plan, so another one would not reduce an overload.
-    if (status !== 429) endpointIndex = (endpointIndex + 1) % endpoints.length;
+    if (refusalCode !== "overloaded") endpointIndex = (endpointIndex + 1) % endpoints.length;
     await sleep(1000 * delaySeconds);
   }
   throw new Error(

@@ -5,9 +5,11 @@ import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.cli.ConnectionOptions;
 import com.nightjar.skyway.cli.UsageException;
 import com.nightjar.skyway.client.SkywayClient;
+import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Permits;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.RequestException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -79,12 +81,27 @@ public final class PermitCommand implements Callable<Integer> {
   private void printResponse(SkywayClient client, SubmitAnswer answer) {
     List<String> lines =
         PlanText.describeVerdict(answer.id(), "", answer.status(), answer.conflict());
-    if (answer.status() == PlanStatus.ADMITTED
-        && client.readPlan(answer.id()).plan() instanceof Plan plan) {
-      lines.addAll(PlanText.describeContent(plan));
-    } else {
+    boolean isAdmitted = answer.status() == PlanStatus.ADMITTED;
+    if (!isAdmitted) {
       lines.add("  the permits may be unchanged; repeat the command");
     }
     output.printResponse(answer, lines);
+    if (isAdmitted && !output.isJson()) {
+      printContent(client, answer);
+    }
+  }
+
+  /** The permits are in force, so a failed read fails the command only if a restore lost them. */
+  private void printContent(SkywayClient client, SubmitAnswer answer) {
+    try {
+      if (client.readPlan(answer.id()).plan() instanceof Plan plan) {
+        output.printResponse(answer, PlanText.describeContent(plan));
+      }
+    } catch (RequestException error) {
+      if (error.getCode() == ErrorCode.HISTORY_LOST) {
+        throw error;
+      }
+      output.printWarning("the permits are saved, but cannot be shown: " + error.getMessage());
+    }
   }
 }

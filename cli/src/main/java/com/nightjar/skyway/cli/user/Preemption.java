@@ -183,11 +183,22 @@ final class Preemption {
     return null;
   }
 
+  /** Ignores only the targets, and the options that a run or its release has chosen. */
   private boolean isSameFlight(Plan saved) {
+    Plan.Options savedOptions = saved.options();
+    Plan.Options options =
+        flight
+            .options()
+            .withRuleVersion(savedOptions.ruleVersion())
+            .withRetryCount(savedOptions.retryCount())
+            .withAnnotations(savedOptions.annotations());
     Plan expected =
         flight
             .withEffects(flight.reservations(), flight.constraints(), saved.replaces())
-            .withOptions(saved.options());
+            .withOptions(
+                savedOptions.rejectsStartedTargets()
+                    ? options.rejectStartedTargets(savedOptions.exemptTargets())
+                    : options);
     return saved.replaces().containsAll(flight.replaces())
         && PlanCodec.encodePlan(expected, client.getAirspace())
             .equals(PlanCodec.encodePlan(saved, client.getAirspace()));

@@ -8,6 +8,7 @@ import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.cli.CommandResult;
 import com.nightjar.skyway.client.SkywayClient;
+import com.nightjar.skyway.model.Aircraft;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
@@ -113,6 +114,18 @@ class PreemptionClusterTest {
     assertThat(authority.readPlan(delivery))
         .extracting(PlanAnswer::active, PlanAnswer::current)
         .containsExactly(false, null);
+  }
+
+  @Test
+  void booksEmergenciesThatDifferOnlyInAircraft() throws IOException {
+    Plan emergency = createEmergency(42);
+    for (String aircraftId : List.of("N1", "N2", "N1")) {
+      Plan flight =
+          emergency.withOptions(emergency.options().withAircraft(new Aircraft(aircraftId, "")));
+      assertThat(runPreemption(flight).exitCode()).isZero();
+    }
+
+    assertThat(clients.listActiveIds(emergency)).hasSize(2);
   }
 
   @Test

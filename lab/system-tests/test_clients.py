@@ -1,5 +1,6 @@
 """Commands and examples against one node."""
 
+import json
 import threading
 import time
 
@@ -28,6 +29,23 @@ def test_withdrawing_closure_keeps_the_freeze_of_a_plan_that_also_reserves_airsp
         result = cluster.run_command("close-area", f"--cells={CELL}", "--end=+2h", "--withdraw", check=False)
         require("are frozen" in result.stdout, f"close-area ended with {result}")
         assert cluster.submit_plan(create_flight("after", start, cells=[outside_cell]), None)["status"] == "excluded"
+
+
+def test_closure_of_a_coarser_cell_covers_its_children():
+    with Cluster(region_count=1) as cluster:
+        parent_cell = "87" + derive_cell(d8=7, d9=7)[2:]
+        cluster.run_command("close-area", f"--cells={parent_cell}", "--end=+2h")
+        assert cluster.submit_plan(create_flight("order", get_slot_start(3600)), None)["status"] == "excluded"
+
+
+def test_repeated_sync_returns_a_session_that_covers_its_closures():
+    with Cluster(region_count=1) as cluster:
+        zones = json.loads((cluster.launcher.parents[1] / "examples/stadium.geojson").read_text())
+        request = {"operator": "city", "source": "stadiums", "zones": zones}
+        (change,) = cluster.require_answer("/v1/zones/sync", request)["changes"]
+        repeated = cluster.require_answer("/v1/zones/sync", request)
+        assert repeated["changes"] == []
+        assert repeated["session"] >= cluster.read_plan(change["id"])["position"]
 
 
 def test_repeated_closure_lists_the_freeze_of_a_delayed_request():

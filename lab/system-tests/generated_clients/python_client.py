@@ -20,6 +20,7 @@ assert api.get_plan(verdict.id, skyway_session=verdict.session).plan.reference =
 assert api.get_clearance(verdict.id).denial == "too_early"
 assert api.get_occupancy(client.Area(**area), skyway_session=verdict.session).entries[0].units == 1
 assert [entry.id for entry in api.list_plans(active=True, include="plan").plans] == [verdict.id]
+assert [entry.id for entry in api.list_plans(active=True, start=area["start"], end=area["end"]).plans] == [verdict.id]
 assert api.explain_plan(verdict.id).summary.startswith("Admitted")
 shifted = api.amend_plan(verdict.id, client.AmendRequest(as_of=now, shift_seconds=60))
 assert api.get_plan(shifted.id).plan.amendment.shift_seconds == 60

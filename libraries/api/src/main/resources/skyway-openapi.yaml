@@ -1264,7 +1264,7 @@ components:
               id: {type: string, description: Absent in a dry run.}
         warnings: {type: array, items: {type: string}}
         defect: {type: string, description: Why nothing was reopened. Absent if the closures equal the zones.}
-        session: {type: string, description: Absent if nothing was saved.}
+        session: {type: string, description: Absent in a dry run.}
     ClearanceAnswer:
       type: object
       required: [id, cleared, closed, applied_set]

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.cli.user;
 
+import com.nightjar.skyway.api.CellExpander;
 import com.nightjar.skyway.cli.UsageException;
 import com.nightjar.skyway.importer.AreaRole;
 import com.nightjar.skyway.importer.ImportOptions;
@@ -81,7 +82,10 @@ final class AreaOptions {
       throw new UsageException("--radius-m needs --at");
     }
     if (cells != null) {
-      return CellSet.of(cells.stream().mapToLong(AreaOptions::parseCell).toArray());
+      return new CellExpander()
+          .expandArea(
+              CellSet.of(cells.stream().mapToLong(AreaOptions::parseCell).toArray()),
+              airspace.getCellResolution());
     }
     Importer importer =
         new Importer(

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * What a sync of zones has saved, or would save.
  *
  * @param defect why nothing was reopened, or null if the closures equal the zones
- * @param session null if nothing was saved
+ * @param session null in a dry run
  */
 public record ZoneSyncAnswer(
     int zoneCount,

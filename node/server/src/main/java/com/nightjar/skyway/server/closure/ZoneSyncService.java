@@ -31,7 +31,6 @@ import com.nightjar.skyway.server.request.RequestContext;
 import java.io.ByteArrayInputStream;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -133,12 +132,8 @@ public final class ZoneSyncService {
       ZoneSync sync = new ZoneSync(this, request.operator(), request.source(), zones, requestTime);
       String defect = sync.findDefect(importer.countZoneErrors(), request.maxCancellationCount());
       List<ZoneSyncAnswer.Entry> changes = new ArrayList<>();
-      List<String> sessions = new ArrayList<>();
       BiConsumer<ZoneSync.Change, SubmitAnswer> onSaved =
-          (change, answer) -> {
-            changes.add(ZoneSyncAnswer.Entry.of(change, answer));
-            sessions.add(answer.session());
-          };
+          (change, answer) -> changes.add(ZoneSyncAnswer.Entry.of(change, answer));
       if (request.isDryRun()) {
         sync.listChanges().forEach(change -> changes.add(ZoneSyncAnswer.Entry.of(change, null)));
       } else if (defect == null) {
@@ -154,7 +149,8 @@ public final class ZoneSyncService {
                   sync.listWarnings().stream())
               .toList(),
           defect == null ? null : renameOptions(defect),
-          sessions.stream().max(Comparator.naturalOrder()).orElse(null));
+          // A resend finds no changes, but its session must cover those of the first attempt.
+          request.isDryRun() ? null : Positions.formatPosition(session.get()));
     }
 
     @Override

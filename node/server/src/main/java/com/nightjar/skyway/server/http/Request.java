@@ -6,6 +6,7 @@ import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.server.read.PageRequest;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A complete request. An endpoint reads {@code body} before it returns. */
@@ -14,6 +15,8 @@ record Request(RequestHead head, Target target, RequestBody.Bytes body) {
   Request detachBody() {
     return new Request(head, target, body.detachBytes());
   }
+
+  private static final Pattern BASIC_OFFSET = Pattern.compile("([+-]\\d\\d)(\\d\\d)$");
 
   PlanId getPlanId() {
     return PlanId.parseId(target.route().getIdSegment(target.path()));
@@ -52,13 +55,18 @@ record Request(RequestHead head, Target target, RequestBody.Bytes body) {
     return text;
   }
 
-  /** Returns an RFC 3339 time in Unix nanoseconds, or null if the parameter is absent. */
+  /**
+   * Returns an RFC 3339 time in Unix nanoseconds, or null if the parameter is absent. The offset
+   * may lack its colon, as in the Python clients of openapi-generator.
+   */
   @Nullable Long getTimeParameter(String name) {
     String text = getParameter(name);
     try {
       return text == null
           ? null
-          : JsonInput.parseDocument(ResponseJson.formatResponse(text), JsonInput::readTimeNanos);
+          : JsonInput.parseDocument(
+              ResponseJson.formatResponse(BASIC_OFFSET.matcher(text).replaceFirst("$1:$2")),
+              JsonInput::readTimeNanos);
     } catch (RequestException _) {
       throw RequestException.createInvalid(
           "%s is \"%.64s\", expected an RFC 3339 time, with + escaped as %%2B", name, text);

@@ -48,14 +48,18 @@ def run_client(*command, directory, lists_stopped_node=False):
         return result.stdout
 
 
-@pytest.fixture
-def example_directory(tmp_path):
-    """A copy of the TypeScript example with its packages, beside the OpenAPI file as in a release."""
-    copytree(ROOT / DOCUMENT.parent, tmp_path / DOCUMENT.parent)
+def install_example(root):
+    """Returns a copy of the TypeScript example with its packages, beside the OpenAPI file as in a release."""
+    copytree(ROOT / DOCUMENT.parent, root / DOCUMENT.parent)
     ignored = ignore_patterns("node_modules", "build")
-    directory = copytree(ROOT / "examples/typescript", tmp_path / "examples/typescript", ignore=ignored)
+    directory = copytree(ROOT / "examples/typescript", root / "examples/typescript", ignore=ignored)
     run_tool(directory, "npm", "install", "--silent")
     return directory
+
+
+@pytest.fixture
+def example_directory(tmp_path):
+    return install_example(tmp_path)
 
 
 def test_typescript_example_fails_over_and_files_a_flight(example_directory):

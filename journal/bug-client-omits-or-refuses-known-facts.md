@@ -12,6 +12,6 @@ An independent tester (a model) found these by reading:
 | A resent zone sync found no changes, and so returned no session. Later reads could miss its closures. | Every sync but a dry run returns the session of its listing and its plans. |
 
 **Tests.** `ClientOutcomeTest` (`listsCrossedClosuresOfEmergencyThatWasPending`, `acceptsCorridorThatItsNodeLacks`) and
-`test_repeated_sync_returns_a_session_that_covers_its_closures`.
+`test_repeated_sync_returns_a_session_that_covers_its_closures`. Each fails without its fix.
 
 **Cost.** One more request for a pending emergency, and for a misspelled corridor.

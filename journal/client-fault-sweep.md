@@ -11,7 +11,7 @@ examples have no timeout, and so skip the two faults that last.
 |---|---|
 | Real faults: pauses, tokens that expire, wrong clocks | The testers' scripts take 40 to 110 s each, and the expiring token misses its window of 0.4 s on a loaded machine. |
 | One process for each command | 50 s for one fault on three loaded cores, nearly all of it the JVMs' starts. |
-| One JVM for all commands (`CommandRunner.java`) | SWEEPTIME Chosen. |
+| One JVM for all commands (`CommandRunner.java`) | 90 s for all eight faults, on three cores that a build shared. Chosen. |
 
 The commands stand for the Java client. They reach each of its writes but the single `submitFlight`, which `ClientOutcomeTest` covers with a mock.
 

@@ -18,6 +18,7 @@ each flight of a batch inherits it, and its resend continues with it. Only an er
 the verdict first, and only warns if the read fails.
 
 **Tests.** `test_client_faults.py` (see client-fault-sweep.md) and `ClientOutcomeTest.reportsFlightOfBatchAsRefusedOnlyIfEveryAttemptWas`. The tester's
-scripts show 8, 10 and 12 on 0.4.0.
+scripts show 8, 10 and 12 on 0.4.0. The script of 10 no longer reaches its case, because the answer that its proxy drops is now that of the
+client's first time request. With `/v1/recovery` as its preparatory read, it does, and passes.
 
 **Cost.** None.

@@ -14,6 +14,6 @@ and the feed repeats it in order with those. A mark for unconfirmed flights woul
 
 An early event can still name a flight whose replacement is undecided, or that the region's own node of the failed shard has missed. No reachable partition knows better, and omitting that flight could hide a closure from one that flies. The manual says so.
 
-**Test.** `PartialReadScheduleTest.omitsCancelledAmendmentFromUnorderedAreaWhileItsShardIsDown` and `test_feed_resumption.py`. The tester's script shows the bug on 0.4.0, and passes now.
+**Test.** `PartialReadScheduleTest.omitsCancelledAmendmentFromUnorderedAreaWhileItsShardIsDown`. The tester's script shows the bug on 0.4.0, and passes now.
 
 **Cost.** An area's listing decodes a plan with targets once more outside its home partition.

@@ -18,6 +18,6 @@ Digests cover only home plans, so a node of 0.4.0 that lacks such a copy still a
 
 A store that 0.4.0 has already built without the copy gets it at the next layout change or restore.
 
-**Test.** `test_feed_resumption.py` replays such a withdrawal after a layout change. The tester's script shows the bug on 0.4.0, and passes now. No test replays one after a restore.
+**Test.** The tester's script shows the bug on 0.4.0, and passes now. No test in the tree replays such a withdrawal yet.
 
 **Cost.** Those copies, which the cluster had before the change.

@@ -11,7 +11,7 @@ So any later plan changed an earlier event. A replay also lacked every closure t
 
 **Fix.** Both lists follow from the state and the time at the plan's position. See [feed-event-state.md](feed-event-state.md).
 
-**Test.** `FeedOutageTest.replaysClosureAndReopeningOfFlightThatWasReplacedSince` and `sendsClosureThatHasEndedByTheNodesClock`, and the sweep `test_feed_resumption.py`.
+**Test.** `FeedOutageTest.replaysClosureAndReopeningOfFlightThatWasReplacedSince` and `sendsClosureThatHasEndedByTheNodesClock`.
 The tester's script shows the bug on 0.4.0, and passes now. The wrong clock was tested only with a replica in memory.
 
 **Cost.** A replay reads the stores for every closure in its range, also for lifted and ended ones.

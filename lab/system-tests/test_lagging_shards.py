@@ -97,12 +97,14 @@ def test_local_inquiry_does_not_wait_for_the_home_shard_of_an_amendment():
 
 
 def test_local_read_of_an_excluded_plan_does_not_need_the_home_shard_of_its_core():
-    with start_warm_cluster() as (cluster, start):
-        cells, other_cells = cluster.group_cells_by_shard(CELLS)
+    with Cluster(shard_count=2, is_secure=True, has_proxies=True, airspace={"default_capacity": 1}) as cluster:
+        (cell, other_cell), start = [cells[0] for cells in cluster.group_cells_by_shard()], get_slot_start(3600)
         disconnect_lagging_node_from_its_shard(cluster)
-        freezes = [{"type": "freeze", "cells": [cell], **create_window(start)} for cell in (other_cells[0], cells[0])]
-        closure = cluster.submit_plan(create_plan("city", "fire", constraints=freezes), node="region1-0")
-        flight = cluster.submit_plan(create_flight("flight", start, cells=cells[:1]), "excluded", node="region1-0")
+        # The earliest reservation determines the home shard.
+        member = create_flight("member", start - 120, cells=[other_cell])
+        member["reservations"] += create_flight("member", start, cells=[cell])["reservations"]
+        member_id = cluster.submit_plan(member, node="region1-0")["id"]
+        flight = cluster.submit_plan(create_flight("flight", start, cells=[cell]), "excluded", node="region1-0")
         cluster.read_plan(flight["id"])
         region = ["region0-0", LAGGING_NODE]
         cluster.block_links(region, set(cluster.names) - set(region))
@@ -110,10 +112,10 @@ def test_local_read_of_an_excluded_plan_does_not_need_the_home_shard_of_its_core
         def read_plan(path):
             return cluster.send_request(f"/v1/plans/{path}?consistency=local", operator="acme")
 
-        wait_until(lambda: read_plan(closure["id"]).status == 404, 30, "the closure's lagging home answers")
+        wait_until(lambda: read_plan(member_id).status == 404, 30, "the member's lagging home answers")
         for path in (flight["id"], f"{flight['id']}/explanation"):
             status, answer = read_plan(path)
-            assert status == 200 and answer["conflict"]["core"] == [closure["id"]], answer
+            assert status == 200 and answer["conflict"]["core"] == [member_id], answer
 
 
 def test_feed_reports_a_withdrawal_or_an_error_in_a_partial_partition():

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -42,6 +43,7 @@ final class ChangeDriver {
   private final ClusterLayouts layouts;
   private final Layout successor;
   private final FounderSelector founders;
+  private final NodeAvailability availability;
   private final PrintWriter output;
 
   /** The reports of the nodes that have answered in this round. */
@@ -53,21 +55,29 @@ final class ChangeDriver {
     this.layouts = layouts;
     this.successor = Objects.requireNonNull(layouts.successor());
     this.founders = new FounderSelector(clusterDirectory, successor.id());
+    this.availability = new NodeAvailability(layouts);
     this.output = output;
   }
 
-  /** Returns once every answering node has deleted the predecessor. */
+  /** Returns once every available node has deleted the predecessor. */
   void driveChange() throws InterruptedException {
     repeatStep(this::advanceChange);
+    LayoutReport.printNames(
+        "nodes that are down or cut off, and copy the plans once they run and reach their peers",
+        successor.topology().nodes().stream()
+            .map(Topology.Node::name)
+            .filter(name -> !availability.isAvailable(name))
+            .toList(),
+        output);
   }
 
-  /** Returns once every answering node has deleted the successor. */
+  /** Returns once every available node has deleted the successor. */
   void driveAbort() throws InterruptedException {
     if (!calls.decideChange(layouts, /* isAbandonment= */ true)) {
       throw RequestException.createInvalid(
           "the handover is decided, so the change cannot be aborted; repeat its command");
     }
-    repeatStep(() -> waitForNodes("deleting the copies", listAnswering(this::isPrepared)));
+    repeatStep(() -> waitForNodes("deleting the copies", listAvailable(this::isPrepared)));
   }
 
   private void repeatStep(Supplier<Optional<Wait>> step) throws InterruptedException {
@@ -76,6 +86,7 @@ final class ChangeDriver {
     Wait reported = new Wait("", "");
     while (true) {
       progressByNode = calls.readProgress(layouts.listNodes());
+      availability.recordRound(progressByNode, System.nanoTime());
       Wait wait = step.get().orElse(null);
       if (wait == null) {
         return;
@@ -122,26 +133,29 @@ final class ChangeDriver {
     throw RequestException.createLimitExceeded("%s, so the change is aborted", shortage);
   }
 
-  /** A wrong address must not go unnoticed. Once the groups have started, a new node may fail. */
+  /** Once the groups have started, a new node may fail. */
   private Optional<Wait> waitForNewNodes() {
     if (hasResponse(progress -> testReplica(progress, replica -> replica.recovery().hasRun()))) {
       return Optional.empty();
     }
-    return waitForNodes(
-        "copy the cluster directory to these new nodes, and start them",
+    List<String> names =
         LayoutReport.listOtherNodes(successor, layouts.current()).stream()
             .filter(name -> !progressByNode.containsKey(name))
-            .toList());
+            .toList();
+    return names.stream().anyMatch(availability::isJoinRequired)
+        ? waitForNodes("copy the cluster directory to these new nodes, and start them", names)
+        : Optional.empty();
   }
 
   private Optional<Wait> prepareNodes() {
-    List<String> names = listAnswering(progress -> !isPrepared(progress) || isLoading(progress));
-    // A node of an older generation first learns the current one from its peers.
+    List<String> names = listRequired(progress -> !isPrepared(progress) || isLoading(progress));
+    // A node with an older generation or an aborted successor first learns of that from its peers.
     calls.sendSteps(
         findNodes(
             listAnswering(progress ->
                 !isPrepared(progress)
-                    && progress.layouts().generation() == layouts.current().generation())),
+                    && progress.layouts().generation() == layouts.current().generation()
+                    && !hasAbortedSuccessor(progress))),
         _ ->
             LayoutStep.createPreparation(
                 LayoutChange.compareLayouts(layouts.current(), successor)));
@@ -156,7 +170,9 @@ final class ChangeDriver {
       List<String> names = listMemberNames(shard);
       List<Topology.Node> members = listRunningMembers(shard);
       if (members.size() <= names.size() / 2
-          || members.stream().anyMatch(node -> getRecovery(node).hasRun())) {
+          || hasResponse(progress ->
+              names.contains(progress.node())
+                  && testReplica(progress, replica -> replica.recovery().hasRun()))) {
         continue;
       }
       Map<String, String> incarnationsByNode =
@@ -223,8 +239,7 @@ final class ChangeDriver {
                 && testReplica(
                     progress, replica -> replica.copiedThrough().toEpochMilli() >= minMillis);
     return successor.hasMajorities(Set.copyOf(listAnswering(isNearlyReady)))
-        && !hasResponse(
-            progress -> successor.hasNode(progress.node()) && !isNearlyReady.test(progress));
+        && listRequired(isNearlyReady.negate()).stream().noneMatch(successor::hasNode);
   }
 
   private long findDecidedPosition() {
@@ -251,7 +266,7 @@ final class ChangeDriver {
             .filter(name -> !readyNames.contains(name))
             .toList();
     Optional<String> copyingName =
-        otherNames.stream().filter(progressByNode::containsKey).findFirst();
+        otherNames.stream().filter(listRequired(_ -> true)::contains).findFirst();
     if (copyingName.isEmpty()) {
       return waitForNodes(
           "a new shard needs more of these nodes for a majority",
@@ -280,15 +295,15 @@ final class ChangeDriver {
 
   private Optional<Wait> drainLeavingNodes() {
     // Without a gateway, only the leaving nodes can take requests, the handover among them.
-    if (!hasResponse(
-        progress ->
-            successor.hasNode(progress.node()) && layouts.current().hasNode(progress.node()))) {
+    if (listAvailable(progress -> successor.hasNode(progress.node())).stream()
+        .noneMatch(layouts.current()::hasNode)) {
       return Optional.empty();
     }
     List<String> names =
         progressByNode.keySet().stream().filter(name -> !successor.hasNode(name)).toList();
     calls.sendSteps(findNodes(names), _ -> LayoutStep.createDrain(successor.id()));
-    return waitForNodes("moving the clients away from", names);
+    return waitForNodes(
+        "moving the clients away from", names.stream().filter(availability::isAvailable).toList());
   }
 
   private Optional<Wait> submitHandover() {
@@ -310,7 +325,7 @@ final class ChangeDriver {
   }
 
   private Optional<Wait> waitForDeletion() {
-    List<String> names = listAnswering(progress -> !isComplete(progress));
+    List<String> names = listAvailable(progress -> !isComplete(progress));
     return waitForNodes("syncing the new stores, and deleting the old ones", names)
         .or(this::confirmHandover);
   }
@@ -347,7 +362,7 @@ final class ChangeDriver {
   }
 
   private List<Topology.Node> listRunningMembers(int shard) {
-    List<String> names = listAnswering(progress -> testReplica(progress, _ -> true));
+    List<String> names = listAnswering(progress -> !isLoading(progress));
     return successor.topology().nodes().stream()
         .filter(node -> node.shard() == shard && names.contains(node.name()))
         .toList();
@@ -360,6 +375,11 @@ final class ChangeDriver {
 
   private boolean isPrepared(LayoutProgress progress) {
     return successor.id().equals(progress.layouts().successorId());
+  }
+
+  private boolean hasAbortedSuccessor(LayoutProgress progress) {
+    return progress.layouts().successorId() instanceof UUID id
+        && layouts.abandonedIds().contains(id);
   }
 
   private boolean isComplete(LayoutProgress progress) {
@@ -381,6 +401,17 @@ final class ChangeDriver {
     return progressByNode.entrySet().stream()
         .filter(entry -> condition.test(entry.getValue()))
         .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private List<String> listAvailable(Predicate<LayoutProgress> condition) {
+    return listAnswering(condition).stream().filter(availability::isAvailable).toList();
+  }
+
+  /** Returns the answering nodes with {@code condition} that the handover waits for. */
+  private List<String> listRequired(Predicate<LayoutProgress> condition) {
+    return listAnswering(condition).stream()
+        .filter(name -> availability.isAvailable(name) || availability.isJoinRequired(name))
         .toList();
   }
 

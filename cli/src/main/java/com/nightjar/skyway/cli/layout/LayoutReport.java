@@ -97,7 +97,7 @@ final class LayoutReport {
             layout.shardMap().getPartitionCount());
   }
 
-  private static void printNames(String label, List<String> names, PrintWriter output) {
+  static void printNames(String label, List<String> names, PrintWriter output) {
     if (!names.isEmpty()) {
       output.println(label + ": " + String.join(", ", names));
     }

@@ -17,9 +17,11 @@ class QuietHandler(http.server.BaseHTTPRequestHandler):
 
 
 @contextmanager
-def run_http_server(handler: type[QuietHandler], tls_context: ssl.SSLContext | None = None) -> Iterator[str]:
+def run_http_server(
+    handler: type[QuietHandler], tls_context: ssl.SSLContext | None = None, port: int | None = None
+) -> Iterator[str]:
     """Yields the server's URL."""
-    port = allocate_port()
+    port = port or allocate_port()
     with http.server.ThreadingHTTPServer((HOST, port), handler) as server:
         if tls_context:
             server.socket = tls_context.wrap_socket(server.socket, server_side=True)

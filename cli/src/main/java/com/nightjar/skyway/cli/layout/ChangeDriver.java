@@ -10,8 +10,11 @@ import com.nightjar.skyway.membership.Stage;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Topology;
+import com.nightjar.skyway.server.cluster.ClusterDirectory;
+import com.nightjar.skyway.server.maintenance.ClusterEditor;
+import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Path;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -40,27 +43,32 @@ final class ChangeDriver {
   private record Wait(String stage, String detail) {}
 
   private final LayoutCalls calls;
-  private final ClusterLayouts layouts;
-  private final Layout successor;
+  private final ClusterDirectory directory;
   private final FounderSelector founders;
   private final NodeAvailability availability;
   private final PrintWriter output;
+
+  /** Each round gives them the directory's addresses, since a node may move meanwhile. */
+  private ClusterLayouts layouts;
+
+  private Layout successor;
 
   /** The reports of the nodes that have answered in this round. */
   private Map<String, LayoutProgress> progressByNode = Map.of();
 
   ChangeDriver(
-      LayoutCalls calls, ClusterLayouts layouts, Path clusterDirectory, PrintWriter output) {
+      LayoutCalls calls, ClusterLayouts layouts, ClusterDirectory directory, PrintWriter output) {
     this.calls = calls;
+    this.directory = directory;
     this.layouts = layouts;
     this.successor = Objects.requireNonNull(layouts.successor());
-    this.founders = new FounderSelector(clusterDirectory, successor.id());
+    this.founders = new FounderSelector(directory.getPath(), successor.id());
     this.availability = new NodeAvailability(layouts);
     this.output = output;
   }
 
   /** Returns once every available node has deleted the predecessor. */
-  void driveChange() throws InterruptedException {
+  void driveChange() throws IOException, InterruptedException {
     repeatStep(this::advanceChange);
     LayoutReport.printNames(
         "nodes that are down or cut off, and copy the plans once they run and reach their peers",
@@ -71,20 +79,27 @@ final class ChangeDriver {
         output);
   }
 
-  /** Returns once every available node has deleted the successor. */
-  void driveAbort() throws InterruptedException {
-    if (!calls.decideChange(layouts, /* isAbandonment= */ true)) {
-      throw RequestException.createInvalid(
-          "the handover is decided, so the change cannot be aborted; repeat its command");
+  /** Returns once every available node has deleted the layouts {@code successorIds}. */
+  void driveAbort(Set<UUID> successorIds) throws IOException, InterruptedException {
+    for (UUID id : successorIds) {
+      if (!calls.decideChange(layouts.current(), id, /* isAbandonment= */ true)) {
+        throw RequestException.createInvalid(
+            "the handover is decided, so the change cannot be aborted; repeat its command");
+      }
     }
-    repeatStep(() -> waitForNodes("deleting the copies", listAvailable(this::isPrepared)));
+    repeatStep(() ->
+        waitForNodes(
+            "deleting the copies",
+            listAvailable(progress -> hasSuccessor(progress, successorIds))));
   }
 
-  private void repeatStep(Supplier<Optional<Wait>> step) throws InterruptedException {
+  private void repeatStep(Supplier<Optional<Wait>> step) throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     long reportNanos = startNanos;
     Wait reported = new Wait("", "");
     while (true) {
+      layouts = layouts.withAddresses(directory.readLatestTopology());
+      successor = Objects.requireNonNull(layouts.successor());
       progressByNode = calls.readProgress(layouts.listNodes());
       availability.recordRound(progressByNode, System.nanoTime());
       Wait wait = step.get().orElse(null);
@@ -124,7 +139,8 @@ final class ChangeDriver {
   private Optional<Wait> abortIfShortOfSpace() {
     String shortage = SpaceCheck.findShortage(progressByNode.values()).orElse(null);
     try {
-      if (shortage == null || !calls.decideChange(layouts, /* isAbandonment= */ true)) {
+      if (shortage == null
+          || !calls.decideChange(layouts.current(), successor.id(), /* isAbandonment= */ true)) {
         return Optional.empty();
       }
     } catch (RequestException error) {
@@ -155,7 +171,7 @@ final class ChangeDriver {
             listAnswering(progress ->
                 !isPrepared(progress)
                     && progress.layouts().generation() == layouts.current().generation()
-                    && !hasAbortedSuccessor(progress))),
+                    && !hasSuccessor(progress, layouts.abandonedIds()))),
         _ ->
             LayoutStep.createPreparation(
                 LayoutChange.compareLayouts(layouts.current(), successor)));
@@ -179,7 +195,7 @@ final class ChangeDriver {
           members.stream()
               .collect(
                   Collectors.toMap(Topology.Node::name, node -> getRecovery(node).incarnation()));
-      Set<String> founderNames = founders.selectFounders(names, incarnationsByNode);
+      Set<String> founderNames = selectFounders(names, incarnationsByNode);
       members.stream().filter(node -> founderNames.contains(node.name())).forEach(recipients::add);
       if (founderNames.isEmpty()) {
         names.stream()
@@ -216,6 +232,15 @@ final class ChangeDriver {
         node -> LayoutStep.createStart(successor.id(), getRecovery(node).incarnation()));
     return waitForNodes(
         "starting the new groups", recipients.stream().map(Topology.Node::name).toList());
+  }
+
+  /** The selection edits the record of the change, which a second command may share. */
+  private Set<String> selectFounders(List<String> names, Map<String, String> incarnationsByNode) {
+    try (ClusterEditor _ = ClusterEditor.lockDirectory(directory, output)) {
+      return founders.selectFounders(names, incarnationsByNode);
+    } catch (IOException error) {
+      throw new UncheckedIOException("cannot lock " + directory.getPath(), error);
+    }
   }
 
   /**
@@ -308,7 +333,7 @@ final class ChangeDriver {
 
   private Optional<Wait> submitHandover() {
     try {
-      if (!calls.decideChange(layouts, /* isAbandonment= */ false)) {
+      if (!calls.decideChange(layouts.current(), successor.id(), /* isAbandonment= */ false)) {
         throw createAbortedError();
       }
       return Optional.of(new Wait("switching", "the handover is decided"));
@@ -377,9 +402,8 @@ final class ChangeDriver {
     return successor.id().equals(progress.layouts().successorId());
   }
 
-  private boolean hasAbortedSuccessor(LayoutProgress progress) {
-    return progress.layouts().successorId() instanceof UUID id
-        && layouts.abandonedIds().contains(id);
+  private static boolean hasSuccessor(LayoutProgress progress, Set<UUID> successorIds) {
+    return progress.layouts().successorId() instanceof UUID id && successorIds.contains(id);
   }
 
   private boolean isComplete(LayoutProgress progress) {

@@ -8,6 +8,7 @@ import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.membership.ClusterLayouts;
+import com.nightjar.skyway.membership.Layout;
 import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.model.ConfigurationEdit;
@@ -23,11 +24,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The requests of a layout change. Those for single nodes run in parallel, with one attempt. */
@@ -70,6 +74,20 @@ final class LayoutCalls {
       }
     }
     return directory.applyAddresses(layouts.mergeLayouts(directory.getLayouts()));
+  }
+
+  /**
+   * Returns the successors of {@code directory} and the nodes, which rival commands make differ.
+   */
+  Set<UUID> readSuccessorIds(ClusterLayouts layouts, ClusterDirectory directory) {
+    return Stream.concat(
+            Stream.of(layouts.createSummary(), directory.getLayouts().createSummary()),
+            readProgress(layouts.listNodes()).values().stream().map(LayoutProgress::layouts))
+        .filter(summary ->
+            summary.clusterId().equals(layouts.clusterId())
+                && summary.generation() == layouts.current().generation())
+        .flatMap(summary -> Stream.ofNullable(summary.successorId()))
+        .collect(Collectors.toSet());
   }
 
   /** Returns the reports of those {@code nodes} that answer, by name. */
@@ -129,12 +147,12 @@ final class LayoutCalls {
   }
 
   /**
-   * Makes the cluster hand over to the successor or abandon it. It returns false if the opposite
-   * was decided first.
+   * Makes {@code current} hand over to the layout {@code id} or abandon it. It returns false if the
+   * opposite was decided first.
    */
-  boolean decideChange(ClusterLayouts layouts, boolean isAbandonment) {
-    String predecessorId = layouts.current().id().toString();
-    String successorId = String.valueOf(layouts.findSuccessorId());
+  boolean decideChange(Layout current, UUID id, boolean isAbandonment) {
+    String predecessorId = current.id().toString();
+    String successorId = id.toString();
     while (true) {
       Configuration configuration = client.readConfiguration().toConfiguration();
       if (LayoutEdit.isAbandoned(configuration, predecessorId, successorId)) {

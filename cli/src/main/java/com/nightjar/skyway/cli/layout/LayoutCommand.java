@@ -3,6 +3,7 @@ package com.nightjar.skyway.cli.layout;
 import com.nightjar.skyway.cli.ConnectionOptions;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.membership.ClusterLayouts;
+import com.nightjar.skyway.membership.Layout;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
 import com.nightjar.skyway.server.maintenance.ClusterEditor;
@@ -10,9 +11,9 @@ import com.nightjar.skyway.server.security.Scope;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.security.GeneralSecurityException;
-import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -37,44 +38,76 @@ public final class LayoutCommand {
           boolean isDryRun)
       throws IOException, GeneralSecurityException, InterruptedException {
     ClusterDirectory directory = connection.openClusterDirectory();
-    PrintWriter output = spec.commandLine().getOut();
     try (SkywayClient client = openClient(connection)) {
       LayoutCalls calls = new LayoutCalls(client, connection.findTokenSubject());
-      ClusterLayouts recorded = directory.getLayouts();
-      ClusterLayouts layouts = calls.readLayouts(directory);
-      if (layouts.current().id().equals(recorded.findSuccessorId())
-          && request.matchesSuccessor(recorded, directory.getPath())) {
-        recordResult(directory, layouts, isDryRun, "The change is complete.");
-        return;
-      }
-      if (layouts.successor() == null) {
-        layouts = layouts.withSuccessor(request.planSuccessor(layouts.current(), client, output));
-        if (layouts.successor() == null) {
-          recordResult(directory, layouts, isDryRun, "The cluster already has this layout.");
-          return;
-        }
-        LayoutReport.printChange(layouts, output);
-        SpaceCheck.checkChange(layouts, calls.readProgress(layouts.current().topology().nodes()));
-        if (!isDryRun) {
-          request.createRecord(layouts.successor().id()).writeRecord(directory.getPath());
-        }
-      } else if (request.matchesSuccessor(layouts, directory.getPath())) {
-        output.println("This change is already in progress.");
-        LayoutReport.printChange(layouts, output);
-      } else {
-        throw RequestException.createInvalid(
-            "another change is in progress; see 'skyway layout status', and repeat its command or run 'skyway layout abort'");
-      }
       if (isDryRun) {
-        output.println("Dry run: nothing was changed.");
+        var _ = beginChange(request, client, calls, directory, null);
         return;
       }
-      if (!Objects.equals(layouts.findSuccessorId(), recorded.findSuccessorId())) {
-        ClusterEditor.recordSuccessor(directory, layouts);
+      ClusterLayouts layouts;
+      try (ClusterEditor editor = lockDirectory(directory)) {
+        layouts = beginChange(request, client, calls, editor.readDirectory(), editor);
       }
-      new ChangeDriver(calls, layouts, directory.getPath(), output).driveChange();
-      recordResult(directory, layouts.completeChange(), false, "The change is complete.");
+      if (layouts != null) {
+        new ChangeDriver(calls, layouts, directory, spec.commandLine().getOut()).driveChange();
+        recordResult(directory, layouts.completeChange(), "The change is complete.");
+      }
     }
+  }
+
+  /**
+   * Plans and records a successor, unless the requested change has begun.
+   *
+   * @param editor null in a dry run
+   * @return the layouts of the change to drive, or null if nothing is left to do
+   */
+  private @Nullable ClusterLayouts beginChange(
+      ChangeRequest request,
+      SkywayClient client,
+      LayoutCalls calls,
+      ClusterDirectory directory,
+      @Nullable ClusterEditor editor)
+      throws IOException, GeneralSecurityException, InterruptedException {
+    PrintWriter output = spec.commandLine().getOut();
+    ClusterLayouts recorded = directory.getLayouts();
+    ClusterLayouts layouts = calls.readLayouts(directory);
+    boolean isComplete =
+        layouts.current().id().equals(recorded.findSuccessorId())
+            && request.matchesSuccessor(recorded, directory.getPath());
+    boolean isNew = !isComplete && layouts.successor() == null;
+    if (isNew) {
+      layouts = layouts.withSuccessor(request.planSuccessor(layouts.current(), client, output));
+    }
+    Layout successor = layouts.successor();
+    if (isComplete || successor == null) {
+      if (editor != null) {
+        editor.mergeLayouts(layouts);
+      }
+      output.println(
+          isComplete ? "The change is complete." : "The cluster already has this layout.");
+      return null;
+    }
+    if (isNew) {
+      LayoutReport.printChange(layouts, output);
+      SpaceCheck.checkChange(layouts, calls.readProgress(layouts.current().topology().nodes()));
+    } else if (request.matchesSuccessor(layouts, directory.getPath())) {
+      output.println("This change is already in progress.");
+      LayoutReport.printChange(layouts, output);
+    } else {
+      throw RequestException.createInvalid(
+          "another change is in progress; see 'skyway layout status', and repeat its command or run 'skyway layout abort'");
+    }
+    if (editor == null) {
+      output.println("Dry run: nothing was changed.");
+      return null;
+    }
+    if (isNew) {
+      request.createRecord(successor.id()).writeRecord(directory.getPath());
+    }
+    if (!successor.id().equals(recorded.findSuccessorId())) {
+      editor.recordSuccessor(layouts);
+    }
+    return layouts;
   }
 
   @Command(
@@ -85,18 +118,14 @@ public final class LayoutCommand {
     try (SkywayClient client = openClient(connection)) {
       LayoutCalls calls = new LayoutCalls(client, connection.findTokenSubject());
       ClusterLayouts layouts = calls.readLayouts(directory);
-      UUID successorId = layouts.findSuccessorId();
-      if (successorId == null) {
-        recordResult(directory, layouts, false, "No change is in progress.");
+      if (layouts.successor() == null) {
+        recordResult(directory, layouts, "No change is in progress.");
         return;
       }
-      new ChangeDriver(calls, layouts, directory.getPath(), spec.commandLine().getOut())
-          .driveAbort();
-      recordResult(
-          directory,
-          layouts.abandonSuccessors(Set.of(successorId)),
-          false,
-          "The change is aborted.");
+      Set<UUID> successorIds = calls.readSuccessorIds(layouts, directory);
+      new ChangeDriver(calls, layouts, directory, spec.commandLine().getOut())
+          .driveAbort(successorIds);
+      recordResult(directory, layouts.abandonSuccessors(successorIds), "The change is aborted.");
     }
   }
 
@@ -116,11 +145,14 @@ public final class LayoutCommand {
     return connection.openClient();
   }
 
-  private void recordResult(
-      ClusterDirectory directory, ClusterLayouts layouts, boolean isDryRun, String result)
+  private ClusterEditor lockDirectory(ClusterDirectory directory) throws IOException {
+    return ClusterEditor.lockDirectory(directory, spec.commandLine().getErr());
+  }
+
+  private void recordResult(ClusterDirectory directory, ClusterLayouts layouts, String result)
       throws IOException {
-    if (!isDryRun && !layouts.createSummary().equals(directory.getLayouts().createSummary())) {
-      directory.writeLayouts(layouts);
+    try (ClusterEditor editor = lockDirectory(directory)) {
+      editor.mergeLayouts(layouts);
     }
     spec.commandLine().getOut().println(result);
   }

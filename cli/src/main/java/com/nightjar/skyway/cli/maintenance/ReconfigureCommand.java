@@ -83,8 +83,9 @@ public final class ReconfigureCommand {
               description = "The same regions and nodes with their new addresses.")
           Path topologyFile)
       throws IOException, GeneralSecurityException {
-    ClusterEditor.moveNodes(
-        ClusterDirectory.open(source.directory), TopologyJson.readFile(topologyFile));
+    try (ClusterEditor editor = lockDirectory(source)) {
+      editor.moveNodes(TopologyJson.readFile(topologyFile));
+    }
     printNextStep(
         "Changed the addresses",
         source.directory,
@@ -105,20 +106,22 @@ public final class ReconfigureCommand {
                   "Replaces the further names in each certificate, such as a load balancer's.")
           @Nullable List<String> apiNames)
       throws IOException, GeneralSecurityException {
-    ClusterDirectory cluster = openSecureCluster(source.directory);
-    CertificateAuthority authority = CertificateAuthority.load(cluster.getSecurityFiles());
-    if (apiNames != null) {
-      authority.setApiNames(apiNames.stream().filter(name -> !name.isEmpty()).toList());
-    }
-    boolean hasRenewedCa = authority.renewIfExpiring();
-    authority.issueNodeCertificates(cluster.getLayouts());
-    printNextStep("Renewed the node certificates", source.directory, RELOAD_NOTE);
-    if (hasRenewedCa) {
-      spec.commandLine()
-          .getOut()
-          .printf(
-              "Renewed the CA too. Give every client the new ca.crt before %s.%n",
-              authority.getExpiry());
+    try (ClusterEditor editor = lockDirectory(source)) {
+      ClusterDirectory cluster = readSecureCluster(editor);
+      CertificateAuthority authority = CertificateAuthority.load(cluster.getSecurityFiles());
+      if (apiNames != null) {
+        authority.setApiNames(apiNames.stream().filter(name -> !name.isEmpty()).toList());
+      }
+      boolean hasRenewedCa = authority.renewIfExpiring();
+      authority.issueNodeCertificates(cluster.getLayouts());
+      printNextStep("Renewed the node certificates", source.directory, RELOAD_NOTE);
+      if (hasRenewedCa) {
+        spec.commandLine()
+            .getOut()
+            .printf(
+                "Renewed the CA too. Give every client the new ca.crt before %s.%n",
+                authority.getExpiry());
+      }
     }
   }
 
@@ -131,26 +134,28 @@ public final class ReconfigureCommand {
                   "add trusts a new CA, switch issues its certificates, and finish ends the trust in the earlier CA.")
           CaStep step)
       throws IOException, GeneralSecurityException {
-    ClusterDirectory cluster = openSecureCluster(source.directory);
-    CertificateAuthority authority = CertificateAuthority.load(cluster.getSecurityFiles());
-    switch (step) {
-      case ADD -> {
-        authority.addNextCa(cluster.getClusterId());
-        printNextStep(
-            "Added a CA",
-            source.directory,
-            "Once every node and client has ca.crt, run the step switch.");
-      }
-      case SWITCH -> {
-        authority.switchToNextCa(cluster.getLayouts());
-        printNextStep(
-            "Issued certificates from the new CA",
-            source.directory,
-            "Once every node has its files, run the step finish.");
-      }
-      case FINISH -> {
-        authority.removeOtherCas(cluster.getLayouts());
-        printNextStep("Removed the earlier CA", source.directory, "Give the clients ca.crt too.");
+    try (ClusterEditor editor = lockDirectory(source)) {
+      ClusterDirectory cluster = readSecureCluster(editor);
+      CertificateAuthority authority = CertificateAuthority.load(cluster.getSecurityFiles());
+      switch (step) {
+        case ADD -> {
+          authority.addNextCa(cluster.getClusterId());
+          printNextStep(
+              "Added a CA",
+              source.directory,
+              "Once every node and client has ca.crt, run the step switch.");
+        }
+        case SWITCH -> {
+          authority.switchToNextCa(cluster.getLayouts());
+          printNextStep(
+              "Issued certificates from the new CA",
+              source.directory,
+              "Once every node has its files, run the step finish.");
+        }
+        case FINISH -> {
+          authority.removeOtherCas(cluster.getLayouts());
+          printNextStep("Removed the earlier CA", source.directory, "Give the clients ca.crt too.");
+        }
       }
     }
   }
@@ -165,27 +170,34 @@ public final class ReconfigureCommand {
               description = "Keep the present key, and revoke every token of the keys before it.")
           boolean revokesEarlierKeys)
       throws IOException, GeneralSecurityException {
-    SecurityFiles files = openSecureCluster(source.directory).getSecurityFiles();
-    if (revokesEarlierKeys) {
-      TokenKeys.revokeEarlierKeys(files);
-      printNextStep("Revoked the earlier token keys", source.directory, RELOAD_NOTE);
-    } else if (TokenKeys.rotateKeys(files)) {
-      printNextStep(
-          "Switched to a new token key",
-          source.directory,
-          "Earlier tokens stay valid until you run this command with --revoke-earlier.");
-    } else {
-      printNextStep(
-          "Published the next token key",
-          source.directory,
-          "Then run this command again to switch to it.");
+    try (ClusterEditor editor = lockDirectory(source)) {
+      SecurityFiles files = readSecureCluster(editor).getSecurityFiles();
+      if (revokesEarlierKeys) {
+        TokenKeys.revokeEarlierKeys(files);
+        printNextStep("Revoked the earlier token keys", source.directory, RELOAD_NOTE);
+      } else if (TokenKeys.rotateKeys(files)) {
+        printNextStep(
+            "Switched to a new token key",
+            source.directory,
+            "Earlier tokens stay valid until you run this command with --revoke-earlier.");
+      } else {
+        printNextStep(
+            "Published the next token key",
+            source.directory,
+            "Then run this command again to switch to it.");
+      }
     }
   }
 
-  private static ClusterDirectory openSecureCluster(Path directory) throws IOException {
-    ClusterDirectory cluster = ClusterDirectory.open(directory);
+  private ClusterEditor lockDirectory(ClusterOption source) throws IOException {
+    return ClusterEditor.lockDirectory(
+        ClusterDirectory.open(source.directory), spec.commandLine().getErr());
+  }
+
+  private static ClusterDirectory readSecureCluster(ClusterEditor editor) throws IOException {
+    ClusterDirectory cluster = editor.readDirectory();
     if (!cluster.isSecure()) {
-      throw new IOException(directory + " is an insecure cluster, which has no keys");
+      throw new IOException(cluster.getPath() + " is an insecure cluster, which has no keys");
     }
     return cluster;
   }

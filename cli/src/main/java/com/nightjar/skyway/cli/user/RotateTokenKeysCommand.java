@@ -6,6 +6,7 @@ import com.nightjar.skyway.model.TokenKeySet;
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
 import com.nightjar.skyway.server.cluster.SecurityFiles;
 import com.nightjar.skyway.server.cluster.TokenKeys;
+import com.nightjar.skyway.server.maintenance.ClusterEditor;
 import com.nightjar.skyway.server.security.Scope;
 import com.nightjar.skyway.server.security.TokenSigner;
 import java.io.IOException;
@@ -17,7 +18,9 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** Rotates the token keys in the cluster directory, and replicates their public parts. */
 @Command(
@@ -37,18 +40,29 @@ final class RotateTokenKeysCommand implements Callable<Integer> {
 
   @Mixin private ChangeOptions change;
 
-  /**
-   * The nodes learn each key before it signs anything, so an interrupted run leaves a directory
-   * whose tokens they accept.
-   */
+  @Spec private CommandSpec spec;
+
   @Override
   public Integer call() throws IOException, GeneralSecurityException {
     ClusterDirectory cluster = change.getConnection().openClusterDirectory();
     if (!cluster.isSecure()) {
       throw new UsageException("expected --cluster with the directory of a secure cluster");
     }
-    SecurityFiles files = cluster.getSecurityFiles();
-    if (!change.isDryRun() && !Files.exists(files.getNextTokenSigningKey())) {
+    if (change.isDryRun()) {
+      return change.printReport(publishKeys(cluster.getSecurityFiles()));
+    }
+    try (ClusterEditor _ = ClusterEditor.lockDirectory(cluster, spec.commandLine().getErr())) {
+      return change.printReport(rotateKeys(cluster.getSecurityFiles()));
+    }
+  }
+
+  /**
+   * The nodes learn each key before it signs anything, so an interrupted run leaves a directory
+   * whose tokens they accept.
+   */
+  private ChangeOptions.Report rotateKeys(SecurityFiles files)
+      throws IOException, GeneralSecurityException {
+    if (!Files.exists(files.getNextTokenSigningKey())) {
       TokenKeys.rotateKeys(files);
     }
     ChangeOptions.Report report = publishKeys(files);
@@ -60,7 +74,7 @@ final class RotateTokenKeysCommand implements Callable<Integer> {
       }
       report = publishKeys(files);
     }
-    return change.printReport(report);
+    return report;
   }
 
   private static boolean isPublished(ChangeOptions.Report report) {

@@ -65,7 +65,8 @@ final class NodeAvailabilityTest {
     positionsByNode.forEach((name, position) ->
         progressByNode.put(
             name,
-            new LayoutProgress(name, LAYOUTS.createSummary(), false, false, position, usage, null)));
+            new LayoutProgress(
+                name, LAYOUTS.createSummary(), false, false, position, usage, null)));
     availability.recordRound(progressByNode, nowNanos);
   }
 

@@ -17,7 +17,8 @@ public record NodeMoves(Map<String, Move> movesByNode) {
    * A node's new addresses.
    *
    * @param count how often the node has moved. Its processes with a lower count are fenced
-   * @param generation the latest layout that the node knew. A later one has its own addresses
+   * @param generation the latest layout that the node knew. The move also holds in the next one if
+   *     the node stays, and any other has its own addresses
    */
   public record Move(int count, int generation, Topology.Node node) {}
 
@@ -48,10 +49,15 @@ public record NodeMoves(Map<String, Move> movesByNode) {
         layout.topology().nodes().stream()
             .map(node ->
                 movesByNode.get(node.name()) instanceof Move move
-                        && move.generation() >= layout.generation()
+                        && move.generation()
+                            >= layout.generation() - (isGateway(layout, node) ? 1 : 0)
                         && move.count() > getDirectoryCount.applyAsInt(node.name())
                     ? Layout.copyAddresses(move.node(), node)
                     : node)
             .toList());
+  }
+
+  private static boolean isGateway(Layout layout, Topology.Node node) {
+    return layout.gatewayNodes().contains(layout.topology().findNodeIndex(node.name()));
   }
 }

@@ -103,6 +103,19 @@ class LayoutStateMachineTest {
         .contains(new LayoutAction.SetApiOpen(true));
   }
 
+  @Test
+  void moveHoldsInNextLayoutOnlyForNodeThatStays() {
+    Topology.Node movedA = new Topology.Node("a", "a", 0, "other-a", 7000, 8000, 0);
+    Topology.Node movedD = new Topology.Node("d", "d", 0, "other-d", 7000, 8000, 0);
+    NodeMoves moves =
+        new NodeMoves(
+            Map.of("a", new NodeMoves.Move(1, 0, movedA), "d", new NodeMoves.Move(1, 0, movedD)));
+
+    assertThat(moves.findAddresses(SECOND, _ -> 0).nodes())
+        .extracting(Topology.Node::host)
+        .containsExactly("other-a", "b", "d");
+  }
+
   private void addReport(String nodeName, Stage stage, long timeSeconds) {
     reports.mergeReports(
         SECOND.id(),

@@ -200,11 +200,23 @@ public final class ClusterDirectory {
     return new ClusterDirectory(path, manifest, newLayouts);
   }
 
-  /** Returns {@code other} with this directory's addresses, unless the directory is outdated. */
+  /**
+   * Returns {@code other} with this directory's addresses, unless its current layout is a later one
+   * that the directory lacks. The nodes may have completed the directory's successor by themselves.
+   */
   public ClusterLayouts applyAddresses(ClusterLayouts other) {
+    if (layouts.successor() instanceof Layout successor
+        && successor.id().equals(other.current().id())) {
+      return other.withAddresses(successor.topology());
+    }
     return layouts.current().generation() < other.current().generation()
         ? other
         : other.withAddresses(getTopology());
+  }
+
+  /** Reads the addresses that the directory has by now. */
+  public Topology readLatestTopology() throws IOException {
+    return TopologyJson.readFile(path.resolve(TOPOLOGY_FILE_NAME));
   }
 
   /** Refuses a name or a host that cannot be part of a path, a URL or a certificate. */

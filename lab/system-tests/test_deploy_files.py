@@ -1,7 +1,9 @@
 """The backup script and the dashboard's queries, against a cluster that Prometheus scrapes."""
 
+import fcntl
 import json
 import math
+import os
 import time
 
 from cluster_harness import Cluster, poll_until
@@ -69,6 +71,25 @@ def test_backup_script_starts_a_new_chain_and_still_keeps_four_weeks() -> None:
             "restore", f"--backup={max(backups.iterdir())}", *cluster.list_successor_options("new")
         )
         assert cluster.require_answer("/v1/state?consistency=latest")["digest"] in restore.stdout
+
+
+def test_backup_script_waits_for_a_run_that_has_the_directory() -> None:
+    with Cluster(region_count=1) as cluster:
+        backups = cluster.directory / "backups"
+        partial_file = backups / "2020-W01/running.backup.1.partial"
+        partial_file.parent.mkdir(parents=True)
+        partial_file.touch()
+        script = cluster.launcher.parents[1] / "deploy/skyway-backup"
+        descriptor = os.open(backups, os.O_RDONLY)
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX)
+            process = cluster.start_process(script, "backups", "backup.prom", f"--cluster={cluster.cluster_directory}")
+            time.sleep(2)
+            assert partial_file.exists()
+        finally:
+            os.close(descriptor)
+        process.wait_for_result()
+        assert len(list(backups.glob("*/*.backup"))) == 1
 
 
 def test_every_query_of_the_dashboard_has_a_value() -> None:

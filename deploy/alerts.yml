@@ -157,7 +157,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The index of {{ $labels.instance }} is at {{ $value | humanizePercentage }} of its limit."
-          description: "Restart the node with a larger -Xmx, or add shards."
+          description: "Restart the node with a larger -Xmx. At this size, only a split into several times as many shards fits."
 
       - alert: SkywayMemoryFull
         expr: skyway_memory_full == 1

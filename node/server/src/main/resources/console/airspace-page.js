@@ -303,8 +303,11 @@ export class AirspacePage {
     const slot = await readSlot(grid, slotMillis, airspace);
     const scene = createScene(grid, slot, this.#getSelection().layer, airspace);
     const placeName = `Near ${findPlaceName(center, geography.cities) ?? formatCoordinates(center)}`;
-    const isPartial = ringCount > MAX_RING_COUNT;
-    return { scene, description: describeSlot(slot, scene, { placeName, slotMillis, isPartial }) };
+    const coversView = ringCount <= MAX_RING_COUNT;
+    return {
+      scene: { ...scene, coversView },
+      description: describeSlot(slot, scene, { placeName, slotMillis, coversView }, airspace),
+    };
   }
 
   async #describeSelectedCell() {

@@ -105,6 +105,19 @@ export function postChange(path, body, query) {
   });
 }
 
+/** Reads up to `maxPageCount` pages of a listing. The result has `next_after` if more may follow. */
+export async function readListing(path, { query = {}, body }, maxPageCount = Infinity) {
+  const plans = [];
+  let { after } = query;
+  let pageCount = 0;
+  do {
+    const page = await callApi(path, { query: { ...query, after }, body });
+    plans.push(...page.plans);
+    after = page.next_after;
+  } while (after && ++pageCount < maxPageCount);
+  return { plans, next_after: after };
+}
+
 export function readPlan(id, suffix = "") {
   return callApi(`/v1/plans/${encodeURIComponent(id)}${suffix}`);
 }

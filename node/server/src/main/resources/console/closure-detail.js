@@ -2,7 +2,7 @@
 
 import { callApi, postChange } from "./api.js";
 import { getServiceMillis } from "./clock.js";
-import { alignWindow, listClosuresInside, listPlansInside } from "./closures.js";
+import { alignWindow, listClosuresInside, listFlightsInside } from "./closures.js";
 import {
   createButton,
   createCard,
@@ -68,7 +68,7 @@ async function describeOtherClosures(entry, closures, airspace) {
   );
 }
 
-async function createFlightList(entry, closures, airspace) {
+async function createFlightList(entry, closures, airspace, { pageCount, onLoadMore }) {
   const hasPermit = ({ operator }) =>
     closures.some((closure) => closure.exempt_operators?.includes(operator));
   const mayPassClosure = ({ id, plan }) =>
@@ -81,7 +81,7 @@ async function createFlightList(entry, closures, airspace) {
   const pages = await Promise.all(
     closures.map(async (closure) => {
       const area = { ...closure, start: (hasBegun(closure) ? currentSlot : closure).start };
-      const page = await listPlansInside(area, "cells", (plan) => plan.reservations, airspace);
+      const page = await listFlightsInside(area, pageCount, airspace);
       const denial = closure.schedule ? "unknown" : "closed";
       const flights = page.plans.map((flight) =>
         mayPassClosure(flight) ? addClearance(flight) : { ...flight, denial },
@@ -90,13 +90,15 @@ async function createFlightList(entry, closures, airspace) {
     }),
   );
   const flightById = new Map(pages.flatMap(({ plans }) => plans.map((plan) => [plan.id, plan])));
+  const hasMore = pages.some((page) => page.next_after);
   return [
     createNote(
+      hasMore && "At least ",
       `${formatQuantity(flightById.size, "active flight")} from now on. A closure withdraws no flight.`,
       closures.some(({ schedule }) => schedule) && " The list ignores the weekly schedule.",
-      pages.some((page) => page.next_after) && " There are more than this list holds.",
     ),
     flightById.size > 0 && (await createPlanTable([...flightById.values()])),
+    hasMore && createButton("Load more", onLoadMore, { id: "more-flights", "data-key": "more" }),
   ];
 }
 
@@ -120,8 +122,11 @@ async function reopenArea({ id, plan }, closures, { airspace, identity }) {
   }
 }
 
-/** Returns false unless the plan of `entry` has a freeze or a cap of 0. */
-export async function createClosureCard(entry, context, onChange) {
+/**
+ * Returns false unless the plan of `entry` has a freeze or a cap of 0. `paging` has the flight
+ * list's `pageCount` and `onLoadMore`.
+ */
+export async function createClosureCard(entry, context, onChange, paging) {
   const { airspace, identity } = context;
   const closures = (entry.plan.constraints ?? [])
     .filter(isClosure)
@@ -148,6 +153,6 @@ export async function createClosureCard(entry, context, onChange) {
     identity.mayReadAll ? "Flights inside the closure" : "Your flights inside the closure",
     otherClosures,
     mayReopen && createButton("Reopen the area", onReopen, { id: "reopen", "data-key": entry.id }),
-    await createFlightList(entry, closures, airspace).catch(createErrorMessage),
+    await createFlightList(entry, closures, airspace, paging).catch(createErrorMessage),
   );
 }

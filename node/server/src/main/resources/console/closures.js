@@ -1,14 +1,16 @@
 // Finds what closes an area, and until when.
 
-import { callApi } from "./api.js";
+import { readListing } from "./api.js";
 import { createOverlapMatcher } from "./cells.js";
 import { getServiceMillis } from "./clock.js";
 import { isChoice } from "./format.js";
 import { isClosure, listCells, overlapsWindow } from "./map-data.js";
 
-const MAX_PLAN_COUNT = 1000;
+const PAGE_SIZE = 1000;
 /** No flight ends later than this after now. */
 const FLIGHT_HORIZON_MILLIS = 30 * 86_400_000;
+/** The latest time that the API accepts. A constraint can start at any earlier one. */
+const MAX_TIME = new Date(9e12).toISOString();
 
 export function closesAirspace(constraint) {
   return isClosure(constraint) || (constraint.type === "corridor_closure" && !isChoice(constraint));
@@ -24,18 +26,12 @@ export function alignWindow({ start, end }, airspace) {
 
 /**
  * Returns the active plans of `kind`, each with those `parts` from `listParts` that overlap `area`.
- * That has `cells` and a `start`, and may have `layers` and an `end`.
+ * That has `cells`, a `start` and an `end`, and may have `layers`.
  */
-export async function listPlansInside(area, kind, listParts, airspace) {
-  const endMillis = Math.min(
-    getServiceMillis() + FLIGHT_HORIZON_MILLIS,
-    Date.parse(area.end) || Infinity,
-  );
-  if (Date.parse(area.start) >= endMillis) {
-    return { plans: [] };
-  }
-  const body = { cells: area.cells, start: area.start, end: new Date(endMillis).toISOString() };
-  const page = await callApi("/v1/active-plans", { query: { limit: MAX_PLAN_COUNT, kind }, body });
+async function listPlansInside(area, { kind, listParts, maxPageCount }, airspace) {
+  const body = { cells: area.cells, start: area.start, end: area.end };
+  const query = { limit: PAGE_SIZE, kind };
+  const page = await readListing("/v1/active-plans", { query, body }, maxPageCount);
   const overlapsArea = createOverlapMatcher(area.cells);
   const isInside = (part) =>
     overlapsWindow(part, body) &&
@@ -47,10 +43,32 @@ export async function listPlansInside(area, kind, listParts, airspace) {
   return { ...page, plans };
 }
 
-/** Returns the constraints that close a part of `area`, with their plan's `id` and whole slots. */
+/** Returns the active flights in `area`, whose `end` is optional, from up to `maxPageCount` pages. */
+export async function listFlightsInside(area, maxPageCount, airspace) {
+  const endMillis = Math.min(
+    getServiceMillis() + FLIGHT_HORIZON_MILLIS,
+    Date.parse(area.end) || Infinity,
+  );
+  if (Date.parse(area.start) >= endMillis) {
+    return { plans: [] };
+  }
+  return listPlansInside(
+    { ...area, end: new Date(endMillis).toISOString() },
+    { kind: "cells", listParts: (plan) => plan.reservations, maxPageCount },
+    airspace,
+  );
+}
+
+/**
+ * Returns the constraints that close a part of `area` at any time from its `start`, with their
+ * plan's `id` and whole slots.
+ */
 export async function listClosuresInside(area, airspace) {
-  const listParts = (plan) => plan.constraints?.filter(closesAirspace);
-  const { plans } = await listPlansInside(area, "constraints", listParts, airspace);
+  const { plans } = await listPlansInside(
+    { ...area, end: MAX_TIME },
+    { kind: "constraints", listParts: (plan) => plan.constraints?.filter(closesAirspace) },
+    airspace,
+  );
   return plans
     .flatMap(({ id, parts }) =>
       parts.map((part) => ({ ...part, ...alignWindow(part, airspace), id })),

@@ -48,7 +48,7 @@ function subtractReports(later, earlier) {
   const [latency, earlierLatency] = [later.verdict_latency, earlier.verdict_latency];
   const increase = {
     submittedCount: subtractCounter("api_submissions"),
-    refusedCount: subtractCounter("api_refused_submissions"),
+    failedCount: subtractCounter("api_refused_submissions") + subtractCounter("api_unknown_outcomes"),
     verdictCount: latency.count - earlierLatency.count,
     totalMillis: latency.total_millis - earlierLatency.total_millis,
     buckets: latency.buckets.map((bucket, index) => ({
@@ -72,8 +72,9 @@ function summarizeTraffic(nodes, seconds) {
   );
   const divisor = measured.length > 0 ? seconds : Number.NaN;
   return {
-    submittedRate: sumIncrease("submittedCount") / divisor,
-    refusedRate: sumIncrease("refusedCount") / divisor,
+    // A report can fall between the increments of the two counters.
+    savedRate: Math.max(0, sumIncrease("submittedCount") - sumIncrease("failedCount")) / divisor,
+    failedRate: sumIncrease("failedCount") / divisor,
     meanMillis: sumIncrease("totalMillis") / verdictCount,
     p99BoundMillis: verdictCount > 0 ? (p99Bucket?.maxMillis ?? Infinity) : Number.NaN,
     floorMillis:

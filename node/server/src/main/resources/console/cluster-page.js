@@ -15,8 +15,8 @@ import { formatCount, formatMillis } from "./format.js";
 
 const MAX_DATA_AGE_MILLIS = 5000;
 const RATE_SERIES = [
-  { field: "submittedRate", label: "Filed", style: "main-series" },
-  { field: "refusedRate", label: "Refused", style: "failure-series" },
+  { field: "savedRate", label: "Saved", style: "main-series" },
+  { field: "failedRate", label: "Refused or unknown", style: "failure-series" },
 ];
 const LATENCY_SERIES = [
   { field: "meanMillis", label: "Mean time to verdict", style: "main-series" },
@@ -78,7 +78,9 @@ export function createSummary(monitor) {
       nodes.length > 0 ? `${servingCount} of ${nodes.length}` : "–",
       servingCount < nodes.length ? "degraded" : "",
     ),
-    createFigure("Plans per second", formatCount(traffic.submittedRate)),
+    createFigure("Plans per second", formatCount(traffic.savedRate)),
+    traffic.failedRate >= 0.5 &&
+      createFigure("Failed per second", formatCount(traffic.failedRate), "degraded"),
     createFigure("Verdict, mean", formatMillis(traffic.meanMillis)),
     createFigure("Verdict, p99", formatPercentile(traffic.p99BoundMillis)),
     createFigure("Floor", formatMillis(traffic.floorMillis)),
@@ -155,7 +157,7 @@ function createNodeTable(nodes) {
         node.name,
         createStateBadge(node.status),
         formatMillis(node.status?.lag_micros / 1000),
-        formatCount(node.traffic.submittedRate),
+        formatCount(node.traffic.savedRate),
         formatMillis(node.traffic.floorMillis),
         formatMillis(node.traffic.meanMillis),
         formatPercentile(node.traffic.p99BoundMillis),

@@ -18,7 +18,7 @@ import { PlansPage } from "./plans-page.js";
 import { repeatWhileVisible } from "./polling.js";
 import { QuarantinePage } from "./quarantine-page.js";
 import { createSignInPage, readIdentity } from "./sign-in.js";
-import { claimHistoryEntry, setTabUser } from "./tab-user.js";
+import { claimHistoryEntry, setTabUser, suspendTabUser } from "./tab-user.js";
 
 /**
  * Each constructor takes the context and a signal that ends the page. A page has an `element`, and
@@ -73,6 +73,7 @@ function stopConsole() {
 function showSignIn(refusal) {
   stopConsole();
   setToken(null);
+  suspendTabUser();
   setChildren(pageElement, createSignInPage(refusal, startConsole));
 }
 
@@ -89,7 +90,7 @@ function showHistoryLoss() {
   );
 }
 
-/** Also deletes the drafts and the URL's parameters, which survive the expiry of a token. */
+/** Also deletes the drafts and the URL's parameters, which the expiry of a token only hides. */
 function signOut() {
   setTabUser(undefined);
   showSignIn();

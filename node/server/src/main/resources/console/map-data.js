@@ -1,10 +1,8 @@
 // Reads what the map shows.
 
-import { callApi } from "./api.js";
+import { callApi, readListing } from "./api.js";
 import { createCellMatcher } from "./cells.js";
 import { isChoice } from "./format.js";
-
-const MAX_CONSTRAINT_PLAN_COUNT = 1000;
 
 /** The largest grid that fits one occupancy read. */
 export const MAX_RING_COUNT = 57;
@@ -69,10 +67,7 @@ export async function readSlot(grid, slotMillis, airspace) {
   );
   const [occupancy, listing, configuration] = await Promise.all([
     callApi("/v1/occupancy", { body: area }),
-    callApi("/v1/active-plans", {
-      query: { kind: "constraints", limit: MAX_CONSTRAINT_PLAN_COUNT },
-      body: area,
-    }),
+    readListing("/v1/active-plans", { query: { kind: "constraints" }, body: area }),
     callApi("/v1/airspace", { query: { time: area.start } }),
   ]);
   const capacityByCell = new Map(
@@ -101,7 +96,6 @@ export async function readSlot(grid, slotMillis, airspace) {
     entries: occupancy.entries,
     constraints,
     getCapacity: (cell) => capacityByCell.get(cell) ?? configuration.default_capacity,
-    isTruncated: listing.next_after !== undefined,
   };
 }
 

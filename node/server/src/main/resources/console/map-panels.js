@@ -98,10 +98,23 @@ function createConstraintList(constraints) {
   ];
 }
 
+/** The map reads the active plans, which for a past slot need not be those that applied then. */
+function describePastSlot(slotMillis, airspace) {
+  return (
+    slotMillis + airspace.slot_seconds * 1000 <= getServiceMillis() &&
+    createNotice(
+      "This slot has passed. Closures and flights that were since cancelled or amended are missing; ",
+      createElement("code", {}, "skyway inquiry"),
+      " lists them.",
+    )
+  );
+}
+
 export function describeSlot(
-  { constraints, isTruncated },
+  { constraints },
   scene,
-  { placeName, slotMillis, isPartial },
+  { placeName, slotMillis, coversView },
+  airspace,
 ) {
   const fullCount = [...scene.loadByCell.values()].filter((share) => share >= 1).length;
   return [
@@ -111,6 +124,7 @@ export function describeSlot(
       createElement("strong", {}, placeName),
       `, ${formatTime(slotMillis)} UTC`,
     ),
+    describePastSlot(slotMillis, airspace),
     createElement(
       "p",
       {},
@@ -120,9 +134,7 @@ export function describeSlot(
         ` ${formatQuantity(scene.closedCells.length, "cell")} of capacity 0.`,
     ),
     createConstraintList(constraints),
-    isPartial && createNote("Only the cells of the drawn grid were read."),
-    isTruncated &&
-      createNote("The area has more constraints than the map reads. Zoom in to see them all."),
+    !coversView && createNote("These figures omit the hatched area."),
   ];
 }
 
@@ -166,6 +178,7 @@ export async function describeCell({ cell }, slotMillis, { airspace, identity })
     plan.reservations?.some((part) => overlapsWindow(part, area) && part.cells.includes(cell)),
   );
   return [
+    describePastSlot(slotMillis, airspace),
     getCapacity(cell) === 0 && createNotice("Closed: the configured capacity is 0"),
     describeClosedLayers(constraints, closures, slotMillis, airspace),
     createDefinitions([

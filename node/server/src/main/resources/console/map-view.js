@@ -10,6 +10,15 @@ const INITIAL_RING_COUNT = 42;
 const MIN_INITIAL_RING_PIXELS = 12;
 const MAX_LABEL_COUNT = 40;
 const LABEL_SPACING_PIXELS = { x: 90, y: 24 };
+const HATCH_SPACING_PIXELS = 8;
+
+/** Covers each copy of the world that a view can show. */
+const WORLD_VERTICES = [
+  [-90, -1080],
+  [90, -1080],
+  [90, 1080],
+  [-90, 1080],
+];
 const ATTRIBUTION = "Outlines: Apache ECharts | Cities: SimpleMaps.com, CC BY 4.0";
 
 /** Returns the edges that only one of `polygons` has, by their midpoints. */
@@ -31,6 +40,16 @@ function findOuterEdges(polygons) {
 function computeRingMeters(cell) {
   const centroid = computeCentroid(cell);
   return 1.4 * Math.min(...listVertices(cell).map((vertex) => centroid.distanceTo(vertex)));
+}
+
+function createHatchPattern() {
+  const size = HATCH_SPACING_PIXELS;
+  const context = createElement("canvas", { width: size, height: size }).getContext("2d");
+  context.fillStyle = getColor("unread");
+  for (let index = 0; index < size; index++) {
+    context.fillRect(index, size - 1 - index, 1, 1);
+  }
+  return context.createPattern(context.canvas, "repeat");
 }
 
 function getColor(name) {
@@ -55,6 +74,12 @@ export class MapView {
   #cellRenderer = leaflet.canvas({ pane: "cells" });
   #groupByName = new Map();
   #cities;
+  #hatchPattern = createHatchPattern();
+  #unreadLabel = createElement(
+    "p",
+    { id: "unread-label", class: "notice" },
+    "The hatched area was not read, and may be closed.",
+  );
 
   /** `onSelect` takes the point that the user has chosen. */
   constructor({ onMove, onSelect }, signal) {
@@ -62,7 +87,11 @@ export class MapView {
     map.createPane("cells");
     map.attributionControl.setPrefix("Leaflet").addAttribution(ATTRIBUTION);
     leaflet.control.scale({ imperial: false, position: "topright" }).addTo(map);
+    Object.assign(leaflet.control({ position: "bottomleft" }), {
+      onAdd: () => this.#unreadLabel,
+    }).addTo(map);
     map.setView([0, 0], map.getMinZoom());
+    this.drawScene({});
     map.on("moveend", () => {
       this.#drawLabels();
       onMove();
@@ -148,8 +177,11 @@ export class MapView {
     return circle && places.find((place) => place.point.equals(circle.getLatLng()));
   }
 
-  /** `loadByCell` has shares of capacity. Each overlay has a `style` and the ids of its `cells`. */
-  drawScene({ cells = [], loadByCell, overlays = [] }) {
+  /**
+   * Hatches everything outside `cells`. `loadByCell` has shares of capacity. Each overlay has a
+   * `style` and the ids of its `cells`.
+   */
+  drawScene({ cells = [], loadByCell, overlays = [], coversView = false }) {
     const verticesByCell = new Map(cells.map((cell) => [cell.cell, this.#listVertices(cell)]));
     const cellsByLevel = Map.groupBy(verticesByCell.keys(), (cell) => {
       const share = loadByCell.get(cell) ?? 0;
@@ -190,7 +222,14 @@ export class MapView {
         ),
       ];
     });
-    this.#setLayers("scene", [...loadLayers, ...overlayLayers]);
+    // The fill rule is even-odd, so each cell is a hole.
+    const unreadLayer = this.#createFill([WORLD_VERTICES, ...verticesByCell.values()], {
+      stroke: false,
+      fillColor: this.#hatchPattern,
+      fillOpacity: 1,
+    });
+    this.#unreadLabel.hidden = coversView;
+    this.#setLayers("scene", [unreadLayer, ...loadLayers, ...overlayLayers]);
   }
 
   drawSelection(cells) {

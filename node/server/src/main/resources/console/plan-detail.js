@@ -17,7 +17,7 @@ import {
   createTable,
   createUserText,
 } from "./dom.js";
-import { loadInto, replaceContent } from "./dom-update.js";
+import { clearContent, loadInto } from "./dom-update.js";
 import { describeConstraint, formatQuantity, formatTime, formatWindow } from "./format.js";
 import { createHyperedge } from "./hyperedge.js";
 import { listCells } from "./map-data.js";
@@ -26,6 +26,7 @@ import {
   createPlanBadge,
   describeReplacement,
   describeReview,
+  isCancellation,
   isReview,
   readEntry,
 } from "./plan-state.js";
@@ -149,47 +150,97 @@ function createPlanCard(entry, airspace) {
 
 /** Shows the selected plan, and keeps its state current until `signal` aborts. */
 export class PlanDetail {
-  element = createElement("div", { id: "plan-detail", class: "stack", tabindex: -1 });
+  element;
 
   #context;
   #id;
+  #flightPageCount = 1;
   #versions = new PlanVersions();
   #loadExplanation = cacheResults(createExplanation);
+  #cardList = createElement("div", { class: "stack" });
+  /** It loads separately, because a long chain of versions can take many reads. */
+  #versionList = createElement("div", { id: "plan-versions" });
 
   constructor(context, signal) {
     this.#context = context;
-    repeatWhileVisible(() => this.refreshPlan(), signal);
+    this.element = createElement(
+      "div",
+      { id: "plan-detail", class: "stack", tabindex: -1 },
+      this.#cardList,
+      this.#versionList,
+    );
+    repeatWhileVisible(() => this.#cardList.ariaBusy || this.refreshPlan(), signal);
   }
 
   /** `id` is undefined if no plan is selected. */
   selectPlan(id) {
     this.#id = id;
+    this.#flightPageCount = 1;
     this.element.classList.toggle("selected", Boolean(id));
-    replaceContent(this.element, () => this.#createCards());
+    clearContent(this.#cardList);
+    clearContent(this.#versionList);
+    this.refreshPlan();
     if (id) {
       this.element.focus();
     }
   }
 
   refreshPlan() {
-    return loadInto(this.element, () => this.#createCards());
+    const entryRead = Promise.resolve(this.#id && readEntry(this.#id).then(addClearance));
+    if (!this.#versionList.ariaBusy) {
+      // The cards show the error of a failed read.
+      loadInto(this.#versionList, () =>
+        entryRead.then(
+          (entry) => this.#createVersionCard(entry),
+          () => false,
+        ),
+      );
+    }
+    return loadInto(this.#cardList, async () => this.#createCards(await entryRead));
   }
 
-  async #createCards() {
-    if (!this.#id) {
+  #mayExplain({ operator }) {
+    const { identity } = this.#context;
+    return identity.mayReadAll || operator === identity.operator;
+  }
+
+  #createVersionCard(entry) {
+    return (
+      entry?.original_id !== undefined &&
+      this.#mayExplain(entry) &&
+      !isReview(entry) &&
+      this.#versions.createCard(entry)
+    );
+  }
+
+  async #createCards(entry) {
+    if (!entry) {
       return createCard("Verdict", createNote("Select a plan to see why it has its verdict."));
     }
-    const { airspace, identity } = this.#context;
-    const entry = await addClearance(await readEntry(this.#id));
+    const { airspace } = this.#context;
     const title = ["State ", createPlanBadge(entry)];
     if (entry.status === "pending") {
       return createCard(title, createNote("The plan is saved, and has no verdict yet."));
     }
-    const isExplainable = identity.mayReadAll || entry.operator === identity.operator;
+    const isExplainable = this.#mayExplain(entry);
+    const paging = {
+      pageCount: this.#flightPageCount,
+      onLoadMore: () => {
+        this.#flightPageCount++;
+        this.refreshPlan();
+      },
+    };
     return [
       createCard(
         title,
         entry.replaced_by && createNotice(await describeReplacement(entry)),
+        entry.active &&
+          isCancellation(entry) &&
+          createNotice("This is a cancellation of ", createPlanLinks(entry.plan.replaces)),
+        entry.denial === "take_off_passed" &&
+          createNotice(
+            "An aircraft in the air may continue. One on the ground must not take off until the flight is delayed.",
+          ),
         entry.closed?.length > 0 && describeClosures(entry),
         entry.review && createNotice(describeReview(entry.review)),
         isExplainable &&
@@ -200,8 +251,7 @@ export class PlanDetail {
             )
           )?.cloneNode(true),
       ),
-      await createClosureCard(entry, this.#context, () => this.refreshPlan()),
-      isExplainable && !isReview(entry) && (await this.#versions.createCard(entry)),
+      await createClosureCard(entry, this.#context, () => this.refreshPlan(), paging),
       createPlanCard(isExplainable ? entry : { ...entry, evidence: undefined }, airspace),
     ];
   }

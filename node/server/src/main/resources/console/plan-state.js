@@ -19,7 +19,7 @@ const REVIEW_REFERENCE = /^(dismissed|revised as [0-9a-f]{48})( after [0-9a-f]{1
 const BADGE_BY_DENIAL = {
   closed: ["not cleared", "excluded"],
   unmerged_part: ["not cleared, unmerged part", "excluded"],
-  take_off_passed: ["not cleared, take-off passed", "excluded"],
+  take_off_passed: ["admitted, take-off passed", "started"],
   ended: ["admitted, ended", "inactive"],
   replaced: ["holds no airspace", "inactive"],
   unknown: ["clearance unknown", "quarantined"],
@@ -29,7 +29,11 @@ export function isReview({ conflict, reference }) {
   return Boolean(conflict?.target) && REVIEW_REFERENCE.test(reference);
 }
 
-/** A replaced plan stays admitted, so the badge shows `active` in place of that verdict. */
+export function isCancellation({ plan }) {
+  return plan?.replaces?.length > 0 && !plan.reservations?.length && !plan.constraints?.length;
+}
+
+/** A replaced plan and a cancellation are admitted too, so the badge shows the plan's effect. */
 export function createPlanBadge(entry) {
   const { status, active, denial } = entry;
   if (isReview(entry)) {
@@ -38,22 +42,26 @@ export function createPlanBadge(entry) {
   if (status !== "admitted") {
     return createBadge(status);
   }
-  return createBadge(...(BADGE_BY_DENIAL[active ? denial : "replaced"] ?? ["admitted"]));
+  const holdsAirspace = active && !isCancellation(entry);
+  return createBadge(...(BADGE_BY_DENIAL[holdsAirspace ? denial : "replaced"] ?? ["admitted"]));
 }
 
-/** Says who replaced the plan of `entry`, and why. Only the authority replaces another's plan. */
-export async function describeReplacement(entry) {
+/**
+ * Says who replaced the plan of `entry`, and why. Only the authority replaces another's plan.
+ * `knownEntry` is the replacement, if the caller has read it with its `plan`.
+ */
+export async function describeReplacement(entry, knownEntry) {
   const id = entry.replaced_by;
   if (id === REDACTED_ID) {
     return "Replaced";
   }
-  const readableEntry = await readEntry(id).catch(ignoreStatus(403));
+  const readableEntry = knownEntry ?? (await readEntry(id).catch(ignoreStatus(403)));
   const replacement = readableEntry ?? (await readWithdrawal(id, entry).catch(() => undefined));
   if (!replacement) {
     return "Withdrawn by the authority";
   }
   const { operator, reference, plan = {}, filed_at: filedAt } = replacement;
-  const ownAction = plan.reservations?.length || plan.constraints?.length ? "Amended" : "Cancelled";
+  const ownAction = isCancellation(replacement) ? "Cancelled" : "Amended";
   return [
     `${operator === entry.operator ? ownAction : "Withdrawn"} by `,
     createUserText(operator),
@@ -102,6 +110,7 @@ export async function createPlanTable(entries, page) {
   if (entries.length === 0) {
     return createNote("None.");
   }
+  const entryById = new Map(entries.filter(({ plan }) => plan).map((entry) => [entry.id, entry]));
   const createRow = async (entry) => [
     createPlanLink(entry.id, page),
     createElement("time", {}, formatTime(entry.filed_at)),
@@ -114,7 +123,10 @@ export async function createPlanTable(entries, page) {
     ],
     [
       createPlanBadge(entry),
-      entry.replaced_by && createNote(await describeReplacement(entry)),
+      entry.active && isCancellation(entry) && createNote("A cancellation"),
+      entry.denial === "take_off_passed" && createNote("May continue only if airborne"),
+      entry.replaced_by &&
+        createNote(await describeReplacement(entry, entryById.get(entry.replaced_by))),
       entry.review && createNote(describeReview(entry.review)),
     ],
   ];

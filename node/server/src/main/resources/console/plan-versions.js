@@ -1,10 +1,16 @@
 // The versions of a flight or a closure, from its first plan through its amendments.
 
-import { ignoreStatus, REDACTED_ID } from "./api.js";
+import { callApi, ignoreStatus, REDACTED_ID } from "./api.js";
 import { createCard, createErrorMessage, createNote } from "./dom.js";
 import { addClearance, createPlanTable, readEntry } from "./plan-state.js";
 
 const MAX_VERSION_COUNT = 100;
+
+/** Lists the next plans with the labels of `version`, which usually include its amendments. */
+async function listSuccessors({ operator, reference, position }) {
+  const query = { operator, reference, after: position, limit: MAX_VERSION_COUNT, include: "plan" };
+  return (await callApi("/v1/plans", { query }).catch(ignoreStatus(403)))?.plans ?? [];
+}
 
 export class PlanVersions {
   /** The replaced versions of one plan, which no longer change. */
@@ -22,8 +28,9 @@ export class PlanVersions {
         entries.length > 1 &&
         createCard(
           "Versions",
-          await createPlanTable(entries),
-          entries.length === MAX_VERSION_COUNT && createNote("Later versions are not listed."),
+          entries.length > MAX_VERSION_COUNT &&
+            createNote(`The newest ${MAX_VERSION_COUNT} of ${entries.length}.`),
+          await createPlanTable(entries.slice(-MAX_VERSION_COUNT)),
         )
       );
     } catch (error) {
@@ -35,10 +42,15 @@ export class PlanVersions {
   async #listVersions(originalId) {
     const entries = this.#replacedEntries[0]?.id === originalId ? [...this.#replacedEntries] : [];
     let nextId = entries.length > 0 ? entries.at(-1).replaced_by : originalId;
-    while (nextId && nextId !== REDACTED_ID && entries.length < MAX_VERSION_COUNT) {
-      const version = await readEntry(nextId).catch(ignoreStatus(403));
+    let successors = [];
+    while (nextId && nextId !== REDACTED_ID) {
+      const listedVersion = successors.find(({ id }) => id === nextId);
+      const version = listedVersion ?? (await readEntry(nextId).catch(ignoreStatus(403)));
       if (version?.original_id !== originalId) {
         break;
+      }
+      if (!listedVersion && version.replaced_by && version.reference === entries.at(-1)?.reference) {
+        successors = await listSuccessors(version);
       }
       entries.push(await addClearance(version));
       nextId = version.replaced_by;

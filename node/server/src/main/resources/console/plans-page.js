@@ -1,4 +1,4 @@
-import { callApi, ignoreStatus, readPlan } from "./api.js";
+import { ignoreStatus, readListing, readPlan } from "./api.js";
 import { cacheResults } from "./cache.js";
 import { getServiceMillis } from "./clock.js";
 import {
@@ -39,16 +39,27 @@ async function listRecentSections() {
   ];
 }
 
-async function listOperatorSections(operator) {
-  const entries = await listRecentPlans(MAX_RESULT_COUNT, { operator });
-  return [{ title: "The operator's newest plans", entries }];
+async function listSections(search, listedEntries) {
+  const { text, operator } = search;
+  if (!text && !operator) {
+    return listRecentSections();
+  }
+  const entries =
+    !text && (await listRecentPlans(MAX_RESULT_COUNT, { operator }).catch(ignoreStatus(403)));
+  return entries?.length > 0
+    ? [{ title: "The operator's newest plans", entries }]
+    : searchPlans(search, listedEntries);
 }
 
-function listSections(search, listedEntries) {
-  if (search.text) {
-    return searchPlans(search, listedEntries);
-  }
-  return search.operator ? listOperatorSections(search.operator) : listRecentSections();
+/** Returns the plans with exactly these labels, newest first. The newest have their `plan`. */
+async function listLabeledPlans(operator, reference) {
+  const query = { operator, reference };
+  const { plans } = await readListing("/v1/plans", { query });
+  const olderEntries = plans.slice(0, -MAX_RESULT_COUNT);
+  const newest = await readListing("/v1/plans", {
+    query: { ...query, after: olderEntries.at(-1)?.position, include: "plan" },
+  });
+  return [...olderEntries, ...newest.plans].reverse();
 }
 
 /** Removes case, accents and repeated spaces. Upper case has one sigma, unlike lower case. */
@@ -64,9 +75,8 @@ function foldText(text) {
 async function searchPlans({ text, operator }, listedEntries) {
   const idSuffix = text.toLowerCase().match(/^[….]*([0-9a-f]{8,})$/)?.[1];
   const hasId = ({ id }) => idSuffix !== undefined && id.endsWith(idSuffix);
-  const query = { operator, reference: text, limit: MAX_RESULT_COUNT + 1 };
-  const exact = operator && (await callApi("/v1/plans", { query }).catch(ignoreStatus(403)));
-  let entries = exact?.plans?.length > 0 ? exact.plans : listedEntries.filter(hasId);
+  const exact = operator && text && (await listLabeledPlans(operator, text).catch(ignoreStatus(403)));
+  let entries = exact?.length > 0 ? exact : listedEntries.filter(hasId);
   let note;
   if (entries.length === 0) {
     const scanned = await listRecentPlans(SCANNED_PLAN_COUNT);
@@ -81,7 +91,8 @@ async function searchPlans({ text, operator }, listedEntries) {
     }
   }
   if (entries.length > MAX_RESULT_COUNT) {
-    note = `More than these ${MAX_RESULT_COUNT} plans match.`;
+    note = `${MAX_RESULT_COUNT} of ${formatCount(entries.length)} matches, the active and newest first. ${note ?? ""}`;
+    entries = entries.toSorted((first, second) => Boolean(second.active) - Boolean(first.active));
   }
   return [{ title: "Search result", entries: entries.slice(0, MAX_RESULT_COUNT), note }];
 }

@@ -1,6 +1,6 @@
 // The plans that were not proved safe, and their reviews.
 
-import { callApi } from "./api.js";
+import { readListing } from "./api.js";
 import { createButton, createCard, createElement, createNote } from "./dom.js";
 import { clearContent, loadInto, replaceContent } from "./dom-update.js";
 import { PlanDetail } from "./plan-detail.js";
@@ -13,17 +13,10 @@ const PAGE_SIZE = 100;
 const RECENT_REVIEW_COUNT = 20;
 const SCANNED_PLAN_COUNT = 5000;
 
-/** Returns the ids in the queue above the position `start`, and none without it. */
-async function listOpenIds(start) {
-  const ids = new Set();
-  for (let after = start; after; ) {
-    const page = await callApi("/v1/quarantine", { query: { after, limit: SCANNED_PLAN_COUNT } });
-    for (const { id } of page.plans) {
-      ids.add(id);
-    }
-    after = page.next_after;
-  }
-  return ids;
+/** Returns the ids in the queue above the position `after`, and none without it. */
+async function listOpenIds(after) {
+  const query = { after, limit: SCANNED_PLAN_COUNT };
+  return after ? (await readListing("/v1/quarantine", { query })).plans.map(({ id }) => id) : [];
 }
 
 export class QuarantinePage {
@@ -35,7 +28,8 @@ export class QuarantinePage {
   #pageCount = 1;
   /** The newest and the reviewed quarantined plans, and each plan that the queue has shown. */
   #entryById;
-  #queue = createElement("div", { id: "queue", class: "stack" });
+  #openList = createElement("div");
+  #reviewedList = createElement("div");
   #form = createElement("div", { id: "review-form" });
   #outcome = createElement("div", { id: "revision-outcome", class: "card", "aria-live": "polite" });
 
@@ -45,11 +39,16 @@ export class QuarantinePage {
     this.element = createElement(
       "div",
       { class: "columns" },
-      this.#queue,
+      createElement(
+        "div",
+        { id: "queue", class: "stack" },
+        createCard("Waiting for review", this.#openList),
+        createCard("Recently reviewed", this.#reviewedList),
+      ),
       createElement("div", { class: "stack" }, this.#detail.element, this.#form, this.#outcome),
     );
     this.#refreshPage();
-    repeatWhileVisible(() => this.#queue.ariaBusy || this.#refreshPage(), signal);
+    repeatWhileVisible(() => this.#openList.ariaBusy || this.#refreshPage(), signal);
   }
 
   showParameters({ id }) {
@@ -60,8 +59,14 @@ export class QuarantinePage {
   }
 
   #refreshPage() {
+    const queueRead = readListing("/v1/quarantine", { query: { limit: PAGE_SIZE } }, this.#pageCount);
+    if (!this.#reviewedList.ariaBusy) {
+      loadInto(this.#reviewedList, async () =>
+        createPlanTable(await this.#listReviewed(await queueRead), "quarantine"),
+      );
+    }
     return Promise.all([
-      loadInto(this.#queue, () => this.#createQueue()),
+      loadInto(this.#openList, async () => this.#createQueue(await queueRead)),
       loadInto(this.#form, () => this.#createForm()),
     ]);
   }
@@ -81,25 +86,28 @@ export class QuarantinePage {
     );
   }
 
-  /** Returns the known plans that have a review, the latest first. `queueEnd` is the `next_after` of `openEntries`. */
-  async #listReviewed(openEntries, queueEnd) {
+  /** Returns the known plans that have a review, the latest first, given the queue's first pages. */
+  async #listReviewed({ plans: openEntries, next_after: queueEnd }) {
     const openIds = new Set(openEntries.map(({ id }) => id));
     if (!this.#entryById) {
       const recentEntries = await listRecentPlans(SCANNED_PLAN_COUNT, { status: "quarantined" });
-      const laterOpenIds = await listOpenIds(queueEnd);
-      const reviewedEntries = recentEntries
-        .filter(({ id }) => !openIds.has(id) && !laterOpenIds.has(id))
-        .slice(0, PAGE_SIZE);
-      const entries = [...recentEntries.slice(0, RECENT_REVIEW_COUNT), ...reviewedEntries];
+      const laterOpenIds = new Set(await listOpenIds(queueEnd));
+      const entries = recentEntries.filter(
+        ({ id }, index) => index < RECENT_REVIEW_COUNT || !laterOpenIds.has(id),
+      );
       this.#entryById = new Map(entries.map((entry) => [entry.id, entry]));
     }
-    const changedEntries = await Promise.all(
-      [...this.#entryById.values()]
-        .filter(({ id, review }) => !review && !openIds.has(id))
-        .map(({ id }) => readEntry(id)),
-    );
-    for (const entry of [...openEntries, ...changedEntries]) {
+    for (const entry of openEntries) {
       this.#entryById.set(entry.id, entry);
+    }
+    // A listing has no reviews, and the oldest plan can have the latest one.
+    const unreadIds = [...this.#entryById.values()]
+      .filter(({ id, review }) => !review && !openIds.has(id))
+      .map(({ id }) => id);
+    while (unreadIds.length > 0) {
+      for (const entry of await Promise.all(unreadIds.splice(0, PAGE_SIZE).map(readEntry))) {
+        this.#entryById.set(entry.id, entry);
+      }
     }
     const getReviewMillis = ({ review }) => Date.parse(review.reviewed_at);
     return [...this.#entryById.values()]
@@ -108,32 +116,18 @@ export class QuarantinePage {
       .slice(0, RECENT_REVIEW_COUNT);
   }
 
-  async #createQueue() {
-    const openEntries = [];
-    let after;
-    for (let index = 0; index < this.#pageCount && (index === 0 || after); index++) {
-      const page = await callApi("/v1/quarantine", { query: { after, limit: PAGE_SIZE } });
-      openEntries.push(...page.plans);
-      after = page.next_after;
-    }
+  async #createQueue({ plans, next_after: queueEnd }) {
     const loadMore = () => {
       this.#pageCount++;
       this.#refreshPage();
     };
     return [
-      createCard(
-        "Waiting for review",
-        createNote(
-          "These plans were not proved safe, and hold no airspace.",
-          !this.#identity.mayReadAll && " You see only your own.",
-        ),
-        await createPlanTable(openEntries, "quarantine"),
-        after && createButton("Load more", loadMore),
+      createNote(
+        "These plans were not proved safe, and hold no airspace.",
+        !this.#identity.mayReadAll && " You see only your own.",
       ),
-      createCard(
-        "Recently reviewed",
-        await createPlanTable(await this.#listReviewed(openEntries, after), "quarantine"),
-      ),
+      await createPlanTable(plans, "quarantine"),
+      queueEnd && createButton("Load more", loadMore),
     ];
   }
 }

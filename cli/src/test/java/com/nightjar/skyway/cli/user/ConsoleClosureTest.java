@@ -310,6 +310,98 @@ final class ConsoleClosureTest {
   }
 
   @Test
+  void findsTheEndOfFreezesBeyondTheLastBookableDay() throws Exception {
+    Instant start = fixture.slotStart.plus(Duration.ofDays(40));
+    Instant end = start.plus(Duration.ofDays(2000));
+    submitFreeze("first", fixture.slotStart, start);
+    submitFreeze("second", start, end);
+
+    for (Instant time : List.of(fixture.slotStart, start)) {
+      showSlot(time);
+      browser.waitForText("#slot-panel", formatTime(time));
+      browser.waitForText("#cell-panel", "Closed until " + formatTime(end));
+    }
+  }
+
+  @Test
+  void hatchesTheAreaThatWasNotRead() throws Exception {
+    // The share of painted pixels in a square that has no label or selection.
+    String paintedShare =
+        """
+        ((x) => {
+          const canvas = document.querySelector(".leaflet-cells-pane canvas");
+          const { data } = canvas.getContext("2d").getImageData(x * canvas.width, canvas.height / 2, 16, 16);
+          return data.filter((value, index) => index % 4 === 3 && value > 0).length / 256;
+        })""";
+    assertThat(browser.findElement("#unread-label").isDisplayed()).isFalse();
+    browser.findElement("#closure-form summary").sendKeys(Keys.ENTER);
+
+    browser.evaluateScript("location.hash = '#/airspace?center=32.5,-97&zoom=10.5'");
+    browser.waitForText("#slot-panel", "These figures omit the hatched area");
+    browser.waitForText("#unread-label", "not read, and may be closed");
+    browser.waitForScript(paintedShare + "(0.1) === 1 / 8", "true");
+    browser.saveScreenshot("partial-grid");
+
+    browser.findElement("#overview").click();
+    browser.waitForText("#slot-panel", "newest active plans");
+    browser.waitForText("#unread-label", "not read, and may be closed");
+    browser.waitForScript(paintedShare + "(0.1) === 1 / 8", "true");
+  }
+
+  @Test
+  void saysThatAPastSlotLacksCancelledClosures() throws Exception {
+    showFixtureSlot();
+    assertThat(browser.waitForText("#slot-panel", formatTime(fixture.slotStart)))
+        .doesNotContain("has passed");
+
+    showSlot(Instant.now().minusSeconds(300));
+
+    for (String panel : List.of("#slot-panel", "#cell-panel")) {
+      browser.waitForText(panel, "This slot has passed", "since cancelled", "skyway inquiry");
+    }
+  }
+
+  @Test
+  void listsEveryPageOfTheFlightsInsideAClosure() throws Exception {
+    String flight = formatFlight(0).replace(formatRing(0), "[\"%x\"]".formatted(cell));
+    fixture.submitPlan("acme", "first page", ADMITTED, flight);
+    fixture.submitPlan("acme", "second page", ADMITTED, flight);
+    browser.driver.executeScript(
+        """
+        const sendRequest = window.fetch;
+        window.fetch = (url, options) => sendRequest(url.replace("limit=1000&", "limit=1&"), options);
+        """);
+
+    showPlan(submitFreeze("fire", fixture.slotStart, fixture.slotStart.plusSeconds(60)));
+
+    browser.waitForText("#plan-detail", "At least 1 active flight", "first page");
+    browser.findElement("#more-flights").sendKeys(Keys.ENTER);
+    browser.waitForText("#plan-detail", "2 active flights", "first page", "second page");
+  }
+
+  @Test
+  void explainsThatAPassedTakeOffBindsOnlyAnAircraftOnTheGround() throws Exception {
+    long nowSeconds = fixture.slotStart.until(Instant.now()).toSeconds();
+    String reservation = "{\"cells\": [\"%x\"], \"layers\": [%d], \"start\": %d, \"end\": %d}";
+    PlanId id =
+        fixture.submitPlan(
+            "acme",
+            "airborne",
+            ADMITTED,
+            "\"reservations\": [%s, %s]"
+                .formatted(
+                    reservation.formatted(cell, 0, nowSeconds - 300, nowSeconds - 200),
+                    reservation.formatted(cell, 1, nowSeconds - 200, nowSeconds + 900)));
+
+    showPlan(id);
+
+    assertThat(browser.waitForText("#plan-detail", "take-off passed", "in the air may continue"))
+        .doesNotContain("not cleared");
+    browser.waitForText("#plan-list tr[data-key='%s']".formatted(id), "only if airborne");
+    browser.saveScreenshot("airborne");
+  }
+
+  @Test
   void marksAFlightUnderAClosure() throws Exception {
     PlanId flight = fixture.submitPlan("acme", "covered", ADMITTED, formatFlight(1));
     PlanId closure =
@@ -499,9 +591,12 @@ final class ConsoleClosureTest {
   }
 
   private void showFixtureSlot() {
+    showSlot(fixture.slotStart);
+  }
+
+  private void showSlot(Instant time) {
     browser.evaluateScript(
-        "location.hash = '#/airspace?center=%s&time=%s'"
-            .formatted(Cells.formatCell(cell), fixture.slotStart));
+        "location.hash = '#/airspace?center=%s&time=%s'".formatted(Cells.formatCell(cell), time));
   }
 
   private static void shiftBrowserClock(int seconds) {

@@ -5,6 +5,7 @@ import static com.nightjar.skyway.api.PlanStatus.QUARANTINED;
 import static com.nightjar.skyway.cli.user.ConsoleFixture.QUARANTINED_CONSTRAINT;
 import static com.nightjar.skyway.cli.user.ConsoleFixture.formatConstraint;
 import static com.nightjar.skyway.cli.user.ConsoleFixture.formatFlight;
+import static com.nightjar.skyway.cli.user.ConsoleFixture.formatTarget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.api.PlanStatus;
@@ -81,6 +82,101 @@ final class ConsoleMessageTest {
   }
 
   @Test
+  void namesTheFlightThatBlocksARevisionOnlyForTheAuthority() throws Exception {
+    PlanId flight = fixture.submitPlan("acme", "blocking", ADMITTED, formatFlight(6));
+    String fragment = "quarantine?id=" + quarantinePlan("blocked");
+    String edit =
+        "const [{ start, end }] = plan.constraints;"
+            + " plan.constraints = [{ type: 'capacity_cap', limit: 1, start, end, cells: %s }]"
+                .formatted(ConsoleFixture.formatRing(6));
+
+    fixture.signIn(browser, 0, "inspector", fragment);
+    checkEditedRevision(edit);
+    browser.waitForText("#revision-outcome", "excluded", flight.toString().substring(40));
+
+    fixture.signIn(browser, 0, "city", fragment);
+    checkEditedRevision(edit);
+    browser.waitForText("#revision-outcome", "excluded", "redacted");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"acme, Search result", "pilot, Recent plans"})
+  void restoresSearchAfterTokenExpiryOnlyForItsUser(String nextOperator, String expectedTitle)
+      throws Exception {
+    fixture.signIn(browser, 0, "acme", "plans?text=private&operator=acme");
+    browser.waitForText("#plan-list", "None.");
+
+    expireToken();
+
+    assertThat(browser.driver.getCurrentUrl()).endsWith("#/plans");
+    browser.driver.navigate().refresh();
+    ConsoleFixture.submitToken(browser, fixture.signToken(nextOperator));
+    browser.waitForText("#plan-list", expectedTitle);
+  }
+
+  @Test
+  void showsThatACancellationHoldsNoAirspace() throws Exception {
+    PlanId flight = fixture.submitPlan("kite", "cancelled", ADMITTED, formatFlight(7));
+    PlanId id = fixture.submitPlan("kite", "cancelled", ADMITTED, formatTarget(flight));
+
+    fixture.signIn(browser, 0, "kite", "plans?operator=kite&text=cancelled&id=" + id);
+
+    browser.waitForText("#plan-detail", "State holds no airspace", "This is a cancellation of");
+    browser.waitForText(
+        "#plan-list tr[data-key='%s']".formatted(id), "holds no airspace", "A cancellation");
+    assertThat(browser.evaluateScript("document.querySelector('.badge.admitted')"))
+        .isEqualTo("null");
+    browser.saveScreenshot("cancellation");
+  }
+
+  @Test
+  void listsTheActiveOneOfManyVersionsFirst() throws Exception {
+    String flight = formatFlight(9);
+    PlanId first = fixture.submitPlan("heron", "survey", ADMITTED, flight);
+    PlanId active = first;
+    for (int index = 0; index < 55; index++) {
+      active = fixture.submitPlan("heron", "survey", ADMITTED, flight, formatTarget(active));
+    }
+
+    fixture.signIn(browser, 0, "heron", "plans?operator=heron&text=survey&id=" + first);
+
+    browser.waitForText("#plan-list", "50 of 56 matches");
+    browser.waitForText("#plan-list tbody tr", active.toString().substring(40), "admitted");
+    browser.waitForText("#plan-versions tr[data-key='%s']".formatted(active), "admitted");
+    assertThat(browser.driver.findElements(By.cssSelector("#plan-versions tbody tr"))).hasSize(56);
+    String readCount =
+        "new Set(performance.getEntriesByType('resource').map(({ name }) => name).filter((url) => url.includes('/v1/plans/'))).size";
+    assertThat(Integer.parseInt(browser.evaluateScript(readCount))).isLessThan(10);
+  }
+
+  @Test
+  void findsAnOperatorByAPartOfItsName() throws Exception {
+    fixture.submitPlan("Falcon Air", "by operator", ADMITTED, formatFlight(10));
+
+    for (String operator : List.of("inspector", "Falcon Air")) {
+      fixture.signIn(browser, 0, operator, "plans?operator=falcon");
+      browser.waitForText("#plan-list", "Falcon Air", "by operator");
+    }
+  }
+
+  @Test
+  void countsRefusedPlansSeparatelyInTheSummary() throws Exception {
+    fixture.signIn(browser, 0, "acme", "cluster");
+    browser.waitForText("#summary", "of 3");
+
+    browser.driver.executeAsyncScript(
+        """
+        import("/console/api.js").then(({ callApi }) => {
+          setInterval(() => callApi("/v1/plans", { body: {} }).catch(() => {}), 100);
+        }).then(arguments[0]);
+        """);
+
+    browser.waitForScript(
+        "document.querySelector('#summary').textContent", "Plans per second0Failed per second");
+    browser.saveScreenshot("refusals");
+  }
+
+  @Test
   void hidesSearchInHistoryFromNextUser() throws Exception {
     fixture.signIn(browser, 0, "acme", "plans?text=private");
     browser.waitForText("#plan-list", "None.");
@@ -103,8 +199,7 @@ final class ConsoleMessageTest {
     fixture.signIn(browser, 0, "inspector", fragment);
     browser.enterText("#revision", "unsent");
 
-    browser.evaluateScript(
-        "import('/console/api.js').then((api) => api.apiEvents.dispatchEvent(new CustomEvent('unauthenticated', { detail: new Error('expired') })))");
+    expireToken();
     ConsoleFixture.submitToken(browser, fixture.signToken(nextOperator));
     browser.waitForText("#identity", nextOperator);
     browser.evaluateScript("location.hash = '#/%s'".formatted(fragment));
@@ -148,7 +243,11 @@ final class ConsoleMessageTest {
     assertThat(browser.waitForText("#plan-detail", "Dismissed by", "Quarantined:"))
         .doesNotContain("listed for review");
     // The other tests expect their plans on the first page, and their reviews among the latest.
-    ids.forEach(id -> inspector.reviewPlan(id, null));
+    ids.reversed().forEach(id -> inspector.reviewPlan(id, null));
+
+    // The oldest plan now has the latest review.
+    fixture.signIn(browser, 0, "inspector", "quarantine");
+    browser.waitForText("#queue .card:last-child tbody tr", "queued 0");
   }
 
   @ParameterizedTest
@@ -261,6 +360,12 @@ final class ConsoleMessageTest {
         "\"tokens_revoked_before\": \"%s\""
             .formatted(Instant.now().plusSeconds(1).truncatedTo(ChronoUnit.SECONDS)));
     browser.waitForText("main .error", "The token was revoked");
+  }
+
+  private static void expireToken() throws InterruptedException {
+    browser.evaluateScript(
+        "import('/console/api.js').then((api) => api.apiEvents.dispatchEvent(new CustomEvent('unauthenticated', { detail: new Error('expired') })))");
+    browser.waitForText("main", "The token has expired");
   }
 
   /** {@code edit} is JavaScript that changes {@code plan}. */

@@ -49,11 +49,12 @@ public final class SubmissionMetrics {
             () -> recordStatus(Failures.getRequestException(refusal).getCode().getHttpStatus()));
   }
 
-  /** Returns {@code counters} with the counts of submissions and refusals. */
+  /** Returns {@code counters} with the counts of submissions, refusals and unknown outcomes. */
   public Map<String, Long> addToMap(Map<String, Long> counters) {
     Map<String, Long> result = new LinkedHashMap<>(counters);
     result.put("api_submissions", (long) submissions.count());
     result.put("api_refused_submissions", (long) refusals.count());
+    result.put("api_unknown_outcomes", (long) unknownOutcomes.count());
     return result;
   }
 

@@ -159,8 +159,8 @@ public final class QuarantineService {
   }
 
   /**
-   * The authority files a revision in the name of the entry's operator. An operator keeps its own
-   * scopes.
+   * The authority files a revision in the name of the entry's operator, and still reads every plan.
+   * An operator keeps its own scopes.
    */
   private static RequestContext delegateToOwner(
       RequestContext context, DecidedPlan entry, Plan revision, long position) {
@@ -174,7 +174,7 @@ public final class QuarantineService {
     return context.createStep(
         caller.isAuthority()
             ? new Caller(
-                owner, Set.of(Scope.PLANS, Scope.CONSTRAINTS, Scope.EMERGENCY), caller.expiry())
+                owner, Set.of(Scope.PLANS, Scope.CONSTRAINTS, Scope.EMERGENCY, Scope.READ), caller.expiry())
             : caller,
         position,
         context.executor());

@@ -18,4 +18,4 @@ Found by an independent tester (a model) in Chromium. The tests are in `ConsoleC
 The console also read its scopes from the token, which now may claim more than its issuer may grant. It would have called one operator's flights all flights, so it asks the node (`describesOnlyScopesThatTheIssuerMayGrant`).
 
 The other reports concerned convenience. A suspended operator now sees its plans after a reload, because it may read its identity, and the clock comes from `/v1/recovery`. "Recently reviewed" reads the whole queue once,
-"Find traffic" takes a new sample and a slot of its cell, the search lists one operator, and `Dallas, TX` is accepted if only one city fits. At 390 px, tables wrap. Back still loses the keyboard focus.
+"Find traffic" takes a new sample and a slot of its cell, the search lists one operator, and `Dallas, TX` is accepted if only one city fits. At 390 px, tables wrap.

@@ -39,6 +39,7 @@ function createLayerOptions({ layer_count: layerCount, layer_height_m: layerMete
 
 export class AirspacePage {
   element;
+  focusTarget;
 
   #context;
   #signal;
@@ -69,7 +70,13 @@ export class AirspacePage {
     required: "",
   });
   #slotPanel = createElement("div", { id: "slot-panel" });
-  #cellPanel = createElement("div", { id: "cell-panel" });
+  #cellPanel = createElement("div", { id: "cell-panel", tabindex: -1 });
+  /** Only a narrow screen shows it, where the panel is below the map. */
+  #cellPanelButton = createButton("Show the selected cell ↓", () => this.#cellPanel.focus(), {
+    id: "show-cell-panel",
+    class: "primary",
+    hidden: "",
+  });
 
   constructor(context, signal) {
     const { airspace, identity } = context;
@@ -80,6 +87,7 @@ export class AirspacePage {
       { onMove: () => this.#refreshMap(), onSelect: (point) => this.#selectPoint(point) },
       signal,
     );
+    this.focusTarget = this.#view.element;
     this.#closureForm = new ClosureForm(
       identity,
       {
@@ -98,7 +106,13 @@ export class AirspacePage {
       createButton("Find traffic", () => this.#showBusiestPlace(), { id: "find-traffic" }),
       createField("Layer", this.#layerSelect),
     );
-    const mapParts = [toolbar, this.#message, this.#view.element, this.#slider.element];
+    const mapParts = [
+      toolbar,
+      this.#message,
+      this.#view.element,
+      this.#slider.element,
+      this.#cellPanelButton,
+    ];
     this.element = createElement(
       "div",
       { class: "airspace-page" },
@@ -228,6 +242,7 @@ export class AirspacePage {
 
   #selectCell(cell) {
     this.#selectedCell = cell;
+    this.#cellPanelButton.hidden = !cell;
     this.#view.drawSelection([]);
     this.#closureForm.previewArea();
     replaceContent(this.#cellPanel, () => this.#describeSelectedCell());

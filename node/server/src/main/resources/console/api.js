@@ -1,7 +1,7 @@
 // The HTTP API of the node that served the page, with the tab's token and session.
 
 const TOKEN_KEY = "skyway-token";
-const DEFAULT_TIMEOUT_MILLIS = 20_000;
+export const DEFAULT_TIMEOUT_MILLIS = 20_000;
 
 /** The ends of error messages that only a program can act on. */
 const API_ADVICE = /(, or pass consistency=local|; \/v1\/\S+ says why)$/;
@@ -22,10 +22,11 @@ let session = "";
 export const apiEvents = new EventTarget();
 
 export class ApiError extends Error {
-  /** `status` is the HTTP status, or 0 if there was no answer. */
-  constructor(status, message) {
+  /** `status` is the HTTP status, or 0 if there was no answer. `code` is that of the JSON error. */
+  constructor(status, message, code) {
     super(message);
     this.status = status;
+    this.code = code;
   }
 }
 
@@ -52,13 +53,17 @@ export function formatQuery(query) {
 }
 
 /** Sends a GET, or a POST if there is a `body`. */
-export function sendRequest(path, { query = {}, body, timeoutMillis = DEFAULT_TIMEOUT_MILLIS }) {
+export function sendRequest(
+  path,
+  { query = {}, body, headers, timeoutMillis = DEFAULT_TIMEOUT_MILLIS },
+) {
   return fetch(`${path}?${formatQuery(query)}`, {
     method: body ? "POST" : "GET",
     headers: {
       ...(token && { Authorization: `Bearer ${token}` }),
       ...(session && { "Skyway-Session": session }),
       ...(body && { "Content-Type": "application/json" }),
+      ...headers,
     },
     body: JSON.stringify(body),
     cache: "no-store",
@@ -78,11 +83,13 @@ export async function callApi(path, options = {}) {
     throw new ApiError(0, "The node does not answer.");
   }
   if (!response.ok) {
-    const error = new ApiError(response.status, answer.error.message.replace(API_ADVICE, ""));
+    const { code, message = `A gateway answers with status ${response.status}.` } =
+      answer?.error ?? {};
+    const error = new ApiError(response.status, message.replace(API_ADVICE, ""), code);
     if (error.status === 401 && sentToken === token) {
       apiEvents.dispatchEvent(new CustomEvent("unauthenticated", { detail: error }));
     }
-    if (answer.error.code === "history_lost" && error.message.startsWith("Skyway-Session")) {
+    if (code === "history_lost" && error.message.startsWith("Skyway-Session")) {
       session = "";
       apiEvents.dispatchEvent(new Event("historylost"));
     }
@@ -92,17 +99,6 @@ export async function callApi(path, options = {}) {
     session = answer.session;
   }
   return answer;
-}
-
-/** Posts a request that saves a plan. If it may be saved, its error has `isOutcomeUnknown`. */
-export function postChange(path, body, query) {
-  return callApi(path, { body, query }).catch((error) => {
-    if ((error.status >= 400 && error.status < 500) || error.status === 503) {
-      throw error;
-    }
-    const message = `The outcome is unknown, and sending the same again is safe. ${error.message}`;
-    throw Object.assign(new Error(message), { isOutcomeUnknown: true });
-  });
 }
 
 /** Reads up to `maxPageCount` pages of a listing. The result has `next_after` if more may follow. */

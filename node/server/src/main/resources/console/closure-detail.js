@@ -1,6 +1,7 @@
 // The flights inside a plan's closures, and the button that reopens them.
 
-import { callApi, postChange } from "./api.js";
+import { callApi } from "./api.js";
+import { postChange } from "./changes.js";
 import { getServiceMillis } from "./clock.js";
 import { alignWindow, listClosuresInside, listFlightsInside } from "./closures.js";
 import {
@@ -111,11 +112,14 @@ async function reopenArea({ id, plan }, closures, { airspace, identity }) {
       () => false,
     );
     const reference = isOnlyClosure ? "reopened" : "closure withdrawn";
-    const { status } = await postChange("/v1/plans", {
+    const { status } = await postChange(`reopen ${id}`, "/v1/plans", {
       operator: identity.operator,
       reference,
       replaces,
     });
+    if (status === "pending") {
+      throw new Error("The withdrawal is saved, and has no verdict yet.");
+    }
     if (status !== "admitted") {
       throw new Error(`The withdrawal is ${status}, expected admitted.`);
     }

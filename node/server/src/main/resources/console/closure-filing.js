@@ -1,6 +1,7 @@
 // One closure that the user has asked for: its attempts, and its present state.
 
-import { callApi, postChange, readPlan } from "./api.js";
+import { callApi, readPlan } from "./api.js";
+import { postChange } from "./changes.js";
 import { getServiceMillis, synchronizeClock } from "./clock.js";
 import { createElement, createErrorMessage, createPageLink } from "./dom.js";
 import { formatWindow } from "./format.js";
@@ -86,7 +87,9 @@ export class ClosureFiling {
 
   async #sendAttempt(attempt) {
     try {
-      this.#entry = await postChange("/v1/closures", attempt.plan, { as_of: attempt.asOf });
+      this.#entry = await postChange(JSON.stringify(this.#request), "/v1/closures", attempt.plan, {
+        as_of: attempt.asOf,
+      });
     } catch (error) {
       if (error.isOutcomeUnknown) {
         this.#unconfirmedAttempt = attempt;

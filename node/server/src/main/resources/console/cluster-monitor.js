@@ -48,7 +48,8 @@ function subtractReports(later, earlier) {
   const [latency, earlierLatency] = [later.verdict_latency, earlier.verdict_latency];
   const increase = {
     submittedCount: subtractCounter("api_submissions"),
-    failedCount: subtractCounter("api_refused_submissions") + subtractCounter("api_unknown_outcomes"),
+    failedCount:
+      subtractCounter("api_refused_submissions") + subtractCounter("api_unknown_outcomes"),
     verdictCount: latency.count - earlierLatency.count,
     totalMillis: latency.total_millis - earlierLatency.total_millis,
     buckets: latency.buckets.map((bucket, index) => ({

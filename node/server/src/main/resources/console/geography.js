@@ -66,6 +66,7 @@ function normalizeName(name) {
   return name
     .normalize("NFD")
     .toLowerCase()
+    .replace(/\b(saint|fort|mount)\b/g, (word) => `${word[0]}t`)
     .replace(/[^\p{L}\p{N}]/gu, "");
 }
 
@@ -80,7 +81,7 @@ function applyHemisphere(degrees, hemisphere) {
 
 /** Finds the only city for a text such as "Dallas, TX", whose letters are among its province's. */
 function findAbbreviatedCity(text, cities) {
-  const [, name, initial, letter] = text.match(/^(.+),\s*([a-z])([a-z])$/i) ?? [];
+  const [, name, initial, letter] = text.match(/^(.+)[,\s]([a-z])\.?([a-z])\.?$/i) ?? [];
   const provincePattern = new RegExp(`^${initial}.*${letter}`, "i");
   const matches = cities.filter(
     (city) =>
@@ -107,7 +108,8 @@ export function parseLocation(text, { airspace, cluster }, cities) {
   const place =
     cluster.topology.regions.find(hasName) ??
     cities.find(hasName) ??
-    findAbbreviatedCity(text, cities);
+    findAbbreviatedCity(text, cities) ??
+    cities.find(({ name, province }) => name === province && hasName({ name: `${name} City` }));
   const networks = airspace.corridor_networks ?? [];
   const center = place
     ? formatCoordinates(place)

@@ -14,6 +14,7 @@ import {
   setChildren,
 } from "./dom.js";
 import { updateChildren } from "./dom-update.js";
+import { handleNavigation } from "./focus.js";
 import { PlansPage } from "./plans-page.js";
 import { repeatWhileVisible } from "./polling.js";
 import { QuarantinePage } from "./quarantine-page.js";
@@ -22,7 +23,7 @@ import { claimHistoryEntry, setTabUser, suspendTabUser } from "./tab-user.js";
 
 /**
  * Each constructor takes the context and a signal that ends the page. A page has an `element`, and
- * `showParameters` for each change of the fragment's parameters.
+ * `showParameters` for each change of the fragment's parameters. It may have a `focusTarget`.
  */
 const PAGE_CLASS_BY_NAME = new Map([
   ["airspace", AirspacePage],
@@ -46,6 +47,7 @@ function closePage() {
   current = undefined;
 }
 
+/** Returns the element that takes a lost focus. */
 function showPage(context) {
   const [, path, query] = location.hash.match(/^#?\/?([^?]*)\??(.*)$/);
   const name = PAGE_CLASS_BY_NAME.has(path) ? path : "airspace";
@@ -60,6 +62,7 @@ function showPage(context) {
     setChildren(pageElement, current.page.element);
   }
   current.page.showParameters?.(Object.fromEntries(new URLSearchParams(query)));
+  return current.page.focusTarget ?? pageElement;
 }
 
 function stopConsole() {
@@ -157,7 +160,7 @@ async function startConsole() {
     repeatWhileVisible(() => restartIfLayoutChanged(context, signal), signal);
     showIdentity(context);
     monitor.addListener(() => showHealth(monitor), signal);
-    window.addEventListener("hashchange", () => showPage(context), { signal });
+    handleNavigation(pageElement, () => showPage(context), signal);
     showPage(context);
   } catch (error) {
     if (!signal.aborted) {

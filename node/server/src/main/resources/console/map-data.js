@@ -58,6 +58,13 @@ function isOffSchedule({ id, constraint, cells }, closedParts, airspace) {
   );
 }
 
+function getStyle(constraint) {
+  if (constraint.limit === 0) {
+    return "no-capacity";
+  }
+  return isChoice(constraint) ? "corridor-choice" : constraint.type.replace("_", "-");
+}
+
 /** Reads the load, the constraints and the configured capacities of `grid` in one slot. */
 export async function readSlot(grid, slotMillis, airspace) {
   const area = createArea(
@@ -82,7 +89,7 @@ export async function readSlot(grid, slotMillis, airspace) {
         id,
         operator: plan.operator,
         constraint,
-        style: isChoice(constraint) ? "corridor-choice" : constraint.type.replace("_", "-"),
+        style: getStyle(constraint),
         cells: area.cells.filter(createCellMatcher(listCells(constraint, airspace))),
       })),
     )

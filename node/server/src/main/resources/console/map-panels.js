@@ -37,12 +37,14 @@ export function createMapLegend() {
       "load-5": "full",
     }),
     createLegend({
+      "outline freeze": "Closed: freeze",
+      "outline no-capacity": "Closed: capacity 0",
+      "outline corridor-closure": "Closed: corridor",
+    }),
+    createLegend({
       "outline capacity-cap": "Capacity cap",
       "outline noise-cap": "Noise cap",
-      "outline no-capacity": "Capacity 0",
-      "outline freeze": "Freeze",
       "outline corridor": "Corridor",
-      "outline corridor-closure": "Closed",
       "outline corridor-access": "Kept open",
       "outline corridor-choice": "Choice",
     }),

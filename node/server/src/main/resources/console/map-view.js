@@ -10,6 +10,12 @@ const INITIAL_RING_COUNT = 42;
 const MIN_INITIAL_RING_PIXELS = 12;
 const MAX_LABEL_COUNT = 40;
 const LABEL_SPACING_PIXELS = { x: 90, y: 24 };
+const FILL_OPACITY_BY_STYLE = {
+  corridor: 0.05,
+  freeze: 0.3,
+  "corridor-closure": 0.3,
+  "no-capacity": 0.3,
+};
 const HATCH_SPACING_PIXELS = 8;
 
 /** Covers each copy of the world that a view can show. */
@@ -209,7 +215,7 @@ export class MapView {
         this.#createFill(polygons, {
           color,
           stroke: false,
-          fillOpacity: isBackground ? 0.05 : 0.14,
+          fillOpacity: FILL_OPACITY_BY_STYLE[style] ?? 0.14,
         }),
         this.#createOutline(
           polygons,

@@ -122,6 +122,17 @@ function describeTargets(entry) {
   return entry.status === "admitted" ? "Replaces" : "Did not replace";
 }
 
+/** A plan that is not admitted replaces nothing. */
+async function describeActiveTargets({ status, plan: { replaces = [] } }) {
+  const ids = status === "admitted" ? [] : replaces.slice(0, MAX_LISTED_PART_COUNT);
+  const targets = await Promise.all(ids.map((id) => readPlan(id).catch(() => undefined)));
+  const activeIds = targets.filter((target) => target?.active).map(({ id }) => id);
+  return (
+    activeIds.length > 0 &&
+    createNotice("This plan changed nothing. Still active: ", createPlanLinks(activeIds))
+  );
+}
+
 function createPlanCard(entry, airspace) {
   const { id, plan } = entry;
   return createCard(
@@ -241,6 +252,7 @@ export class PlanDetail {
           createNotice(
             "An aircraft in the air may continue. One on the ground must not take off until the flight is delayed.",
           ),
+        await describeActiveTargets(entry),
         entry.closed?.length > 0 && describeClosures(entry),
         entry.review && createNotice(describeReview(entry.review)),
         isExplainable &&

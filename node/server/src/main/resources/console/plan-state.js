@@ -53,7 +53,10 @@ export function createPlanBadge(entry) {
 export async function describeReplacement(entry, knownEntry) {
   const id = entry.replaced_by;
   if (id === REDACTED_ID) {
-    return "Replaced";
+    // Of another operator's plan one reads only the constraints, and never the replacement.
+    return entry.plan && !entry.plan.reservations?.length
+      ? "Replaced"
+      : "Preempted by another operator's flight";
   }
   const readableEntry = knownEntry ?? (await readEntry(id).catch(ignoreStatus(403)));
   const replacement = readableEntry ?? (await readWithdrawal(id, entry).catch(() => undefined));
@@ -113,7 +116,13 @@ export async function createPlanTable(entries, page) {
   const entryById = new Map(entries.filter(({ plan }) => plan).map((entry) => [entry.id, entry]));
   const createRow = async (entry) => [
     createPlanLink(entry.id, page),
-    createElement("time", {}, formatTime(entry.filed_at)),
+    createElement(
+      "time",
+      {},
+      formatTime(entry.filed_at)
+        .split(" ")
+        .map((part) => [createElement("span", {}, part), " "]),
+    ),
     createUserText(entry.operator),
     [
       createUserText(entry.reference),

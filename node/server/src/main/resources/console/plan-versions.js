@@ -49,7 +49,11 @@ export class PlanVersions {
       if (version?.original_id !== originalId) {
         break;
       }
-      if (!listedVersion && version.replaced_by && version.reference === entries.at(-1)?.reference) {
+      if (
+        !listedVersion &&
+        version.replaced_by &&
+        version.reference === entries.at(-1)?.reference
+      ) {
         successors = await listSuccessors(version);
       }
       entries.push(await addClearance(version));

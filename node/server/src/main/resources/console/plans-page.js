@@ -75,7 +75,8 @@ function foldText(text) {
 async function searchPlans({ text, operator }, listedEntries) {
   const idSuffix = text.toLowerCase().match(/^[….]*([0-9a-f]{8,})$/)?.[1];
   const hasId = ({ id }) => idSuffix !== undefined && id.endsWith(idSuffix);
-  const exact = operator && text && (await listLabeledPlans(operator, text).catch(ignoreStatus(403)));
+  const exact =
+    operator && text && (await listLabeledPlans(operator, text).catch(ignoreStatus(403)));
   let entries = exact?.length > 0 ? exact : listedEntries.filter(hasId);
   let note;
   if (entries.length === 0) {

@@ -59,7 +59,11 @@ export class QuarantinePage {
   }
 
   #refreshPage() {
-    const queueRead = readListing("/v1/quarantine", { query: { limit: PAGE_SIZE } }, this.#pageCount);
+    const queueRead = readListing(
+      "/v1/quarantine",
+      { query: { limit: PAGE_SIZE } },
+      this.#pageCount,
+    );
     if (!this.#reviewedList.ariaBusy) {
       loadInto(this.#reviewedList, async () =>
         createPlanTable(await this.#listReviewed(await queueRead), "quarantine"),

@@ -1,6 +1,7 @@
 // The editor that revises or dismisses one quarantined plan.
 
-import { callApi, ignoreStatus, postChange, readPlan } from "./api.js";
+import { callApi, ignoreStatus, readPlan } from "./api.js";
+import { postChange } from "./changes.js";
 import { createButton, createCard, createElement, createNote, createPlanLink } from "./dom.js";
 import { clearContent, replaceContent } from "./dom-update.js";
 import { describeConflict } from "./plan-detail.js";
@@ -64,9 +65,11 @@ export function createReviewForm({ id, plan }, outcome, onReview) {
     sessionStorage.getItem(draftKey) ?? createDraft(plan),
   );
   const postReview = async (request) => {
-    const { review, revision } = await postChange(`/v1/plans/${id}/review`, request).finally(
-      onReview,
-    );
+    const { review, revision } = await postChange(
+      `review ${id}`,
+      `/v1/plans/${id}/review`,
+      request,
+    ).finally(onReview);
     sessionStorage.removeItem(draftKey);
     const verdict = revision && [". When filed: ", createPlanBadge(revision)];
     return createElement("p", {}, describeReview(review), verdict);

@@ -12,6 +12,9 @@ import com.nightjar.skyway.api.ClosedArea;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Cells;
+import com.nightjar.skyway.model.Closures;
+import com.nightjar.skyway.model.Permits;
+import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Window;
 import java.nio.file.Path;
@@ -101,6 +104,55 @@ final class ConsoleClosureTest {
     closeArea("fire", "Freeze of 37 cells");
     waitForFiling();
     assertThat(listClosures(Instant.now())).hasSize(1);
+  }
+
+  @Test
+  void savesNoClosureThatArrivesAfterTheBrowsersTimeout() throws Exception {
+    // To the node, each request looks as if a proxy had held it for the timeout of 20 s.
+    browser.driver.executeScript(
+        """
+        const sendRequest = window.fetch;
+        window.fetch = (url, options) => {
+          if (options?.headers["Skyway-Deadline"]) {
+            options.headers["Skyway-Deadline"] -= 21_000;
+          }
+          return sendRequest(url, options);
+        };
+        """);
+
+    closeArea("fire", "Freeze of 37 cells");
+
+    browser.waitForText("#closure-outcome", "Not closed", "This attempt saved nothing");
+    assertThat(listClosures(Instant.now())).isEmpty();
+  }
+
+  @Test
+  void keepsThePermitOfARepeatedClosureAndReopensAllOfIt() throws Exception {
+    browser.enterText("#closure-minutes", "30");
+    closeArea("parade", "for 30 minutes");
+    waitForFiling();
+    SkywayClient authority = fixture.getClient("authority");
+    PlanId firstId = listClosures(Instant.now()).getFirst().plan();
+    Plan first = authority.readPlan(firstId).plan();
+    authority.submitPlan(
+        first.withEffects(
+            List.of(),
+            Closures.editPermits(first.constraints(), _ -> new Permits(List.of("acme"), false)),
+            List.of(firstId)));
+
+    for (String minutes : List.of("60", "20")) {
+      browser.enterText("#closure-minutes", minutes);
+      closeArea("parade", "for %s minutes".formatted(minutes));
+      waitForFiling();
+      assertThat(listClosures(Instant.now())).hasSize(1);
+      assertThat(listClosures(Instant.now().plusSeconds(45 * 60))).hasSize(1);
+    }
+
+    showPlan(listClosures(Instant.now()).getFirst().plan());
+    browser.waitForText("#plan-detail", "with a permit for", "acme");
+    reopenArea();
+    browser.waitForText("#plan-detail", "holds no airspace", "reopened");
+    assertThat(listClosures(Instant.now())).isEmpty();
   }
 
   @Test
@@ -332,7 +384,8 @@ final class ConsoleClosureTest {
           const canvas = document.querySelector(".leaflet-cells-pane canvas");
           const { data } = canvas.getContext("2d").getImageData(x * canvas.width, canvas.height / 2, 16, 16);
           return data.filter((value, index) => index % 4 === 3 && value > 0).length / 256;
-        })""";
+        })\
+        """;
     assertThat(browser.findElement("#unread-label").isDisplayed()).isFalse();
     browser.findElement("#closure-form summary").sendKeys(Keys.ENTER);
 

@@ -41,6 +41,8 @@ final class ConsoleFixture {
           "authority constraints",
           "inspector",
           "authority",
+          "dispatcher",
+          "authority plans",
           "pilot",
           "plans constraints",
           "city",
@@ -113,6 +115,9 @@ final class ConsoleFixture {
         const sendRequest = window.fetch;
         window.faults = { serviceShiftMicros: 0 };
         window.fetch = async (url, options) => {
+          if (options?.headers["Skyway-Deadline"]) {
+            options.headers["Skyway-Deadline"] -= Math.round(faults.serviceShiftMicros / 1000);
+          }
           const response = await sendRequest(url, options);
           if (url.startsWith("/v1/recovery")) {
             const recovery = await response.json();

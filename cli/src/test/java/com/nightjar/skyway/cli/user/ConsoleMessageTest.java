@@ -17,6 +17,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -150,6 +151,75 @@ final class ConsoleMessageTest {
   }
 
   @Test
+  void explainsAnExcludedAmendmentAndAPreemption() throws Exception {
+    String flight = formatFlight(12);
+    PlanId id = fixture.submitPlan("swift", "delivery", ADMITTED, flight);
+    PlanId amendment =
+        fixture.submitPlan(
+            "swift",
+            "delivery",
+            PlanStatus.EXCLUDED,
+            flight.replace("\"units\": 2", "\"units\": 9"),
+            formatTarget(id));
+    fixture.signIn(browser, 0, "swift", "plans?id=" + amendment);
+    browser.waitForText("#plan-detail", "Still active: …" + id.toString().substring(40));
+
+    fixture.submitPlan("dispatcher", "rescue", ADMITTED, flight, formatTarget(id));
+
+    browser.waitForText("#plan-list", "Preempted by another operator's flight");
+    browser.setViewportWidth(1280);
+    try {
+      browser.waitForScript(
+          "[...document.querySelectorAll('.scrollable')].every(table => table.scrollWidth <= table.clientWidth)",
+          "true");
+      browser.saveScreenshot("plans-1280");
+    } finally {
+      browser.setViewportWidth(0);
+    }
+  }
+
+  @Test
+  void restoresTheFocusAfterBack() throws Exception {
+    PlanId id = fixture.submitPlan("tern", "focus", ADMITTED, formatFlight(13));
+    fixture.signIn(browser, 0, "tern", "plans");
+    browser.findElement("#plan-list a").sendKeys(Keys.ENTER);
+    String mapLink = "#plan-detail a[href^='#/airspace']";
+    String mapLinkText = browser.waitForText(mapLink, "UTC");
+    browser.findElement(mapLink).sendKeys(Keys.ENTER);
+    browser.waitForScript("document.activeElement.id", "map");
+
+    browser.driver.navigate().back();
+    browser.waitForScript(
+        "document.activeElement.tagName + document.activeElement.textContent", "A" + mapLinkText);
+    browser.driver.navigate().back();
+    browser.waitForScript("document.activeElement.title", id.toString());
+  }
+
+  @Test
+  void keepsAnUnknownOutcomeAfterALaterRefusal() throws Exception {
+    fixture.signIn(browser, 0, "inspector", "quarantine?id=" + quarantinePlan("uncertain"));
+    browser.enterText("#revision", "{}");
+    browser.findElement("#file-revision").sendKeys(Keys.ENTER);
+    browser.waitForText("#revision-outcome", "This attempt saved nothing");
+    browser.driver.executeScript(
+        """
+        const sendRequest = window.fetch;
+        window.fetch = async (url, options) => {
+          if (!url.includes("/review?")) {
+            return sendRequest(url, options);
+          }
+          window.fetch = sendRequest;
+          return Response.json({ error: { code: 503, message: "upstream reset" } }, { status: 503 });
+        };
+        """);
+
+    browser.findElement("#file-revision").sendKeys(Keys.ENTER);
+    browser.waitForText("#revision-outcome", "The outcome is unknown", "upstream reset");
+    browser.findElement("#file-revision").sendKeys(Keys.ENTER);
+    browser.waitForText("#revision-outcome", "The outcome of an earlier attempt is unknown");
+  }
+
+  @Test
   void findsAnOperatorByAPartOfItsName() throws Exception {
     fixture.submitPlan("Falcon Air", "by operator", ADMITTED, formatFlight(10));
 
@@ -274,10 +344,18 @@ final class ConsoleMessageTest {
   }
 
   @Test
-  void findsACityWithTheAbbreviationOfItsState() throws Exception {
+  void findsACityByItsCommonNames() throws Exception {
     fixture.signIn(browser, 0, "city", "airspace");
-    browser.enterText("#location", "Portland, ME", Keys.ENTER);
-    browser.waitForText("aside", "Maine");
+    for (var place :
+        Map.of(
+                "Portland, ME", "Maine",
+                "Saint Louis", "Missouri",
+                "New York City", "New York",
+                "Washington DC", "District of Columbia")
+            .entrySet()) {
+      browser.enterText("#location", place.getKey(), Keys.ENTER);
+      browser.waitForText("#slot-panel", "Near", place.getValue());
+    }
   }
 
   @Test
@@ -336,8 +414,8 @@ final class ConsoleMessageTest {
           options.headers["Skyway-Session"]
             ? Response.json({ error }, { status: 503 })
             : sendRequest(url, options);
-        import("/console/api.js").then((api) =>
-          api.postChange(`/v1/plans/${arguments[0]}/review`, { action: "dismiss" }));
+        import("/console/changes.js").then(({ postChange }) =>
+          postChange("review", `/v1/plans/${arguments[0]}/review`, { action: "dismiss" }));
         """,
         id.toString());
     browser.waitForText("main .error", "restored from a backup", "may be lost");

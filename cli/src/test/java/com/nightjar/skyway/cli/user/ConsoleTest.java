@@ -174,6 +174,11 @@ final class ConsoleTest {
       browser.findElement("#layer").sendKeys("1");
       String fragment = browser.waitForScript("location.hash", "layer=1", "zoom=", "cell=" + CELL);
       assertNoHorizontalOverflow();
+      browser.saveScreenshot("narrow-map");
+      browser.findElement("#show-cell-panel").click();
+      browser.waitForScript(
+          "document.querySelector('#cell-panel').getBoundingClientRect().top < innerHeight",
+          "true");
       browser.findElement("#cell-panel a").sendKeys(Keys.ENTER);
       browser.waitForText("#explanation", "Admitted");
       browser.waitForScript(

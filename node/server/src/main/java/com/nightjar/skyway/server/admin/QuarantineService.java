@@ -174,7 +174,9 @@ public final class QuarantineService {
     return context.createStep(
         caller.isAuthority()
             ? new Caller(
-                owner, Set.of(Scope.PLANS, Scope.CONSTRAINTS, Scope.EMERGENCY, Scope.READ), caller.expiry())
+                owner,
+                Set.of(Scope.PLANS, Scope.CONSTRAINTS, Scope.EMERGENCY, Scope.READ),
+                caller.expiry())
             : caller,
         position,
         context.executor());

@@ -386,10 +386,9 @@ final class ConsoleClosureTest {
           return data.filter((value, index) => index % 4 === 3 && value > 0).length / 256;
         })\
         """;
-    assertThat(browser.findElement("#unread-label").isDisplayed()).isFalse();
-    browser.findElement("#closure-form summary").sendKeys(Keys.ENTER);
+    browser.waitForScript("document.querySelector('#unread-label').hidden", "true");
 
-    browser.evaluateScript("location.hash = '#/airspace?center=32.5,-97&zoom=10.5'");
+    browser.evaluateScript("location.hash = '#/airspace?center=32.5,-97&zoom=11.25'");
     browser.waitForText("#slot-panel", "These figures omit the hatched area");
     browser.waitForText("#unread-label", "not read, and may be closed");
     browser.waitForScript(paintedShare + "(0.1) === 1 / 8", "true");

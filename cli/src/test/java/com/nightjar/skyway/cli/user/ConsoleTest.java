@@ -174,6 +174,9 @@ final class ConsoleTest {
       browser.findElement("#layer").sendKeys("1");
       String fragment = browser.waitForScript("location.hash", "layer=1", "zoom=", "cell=" + CELL);
       assertNoHorizontalOverflow();
+      browser.waitForScript(
+          "document.querySelector('#show-cell-panel').getBoundingClientRect().bottom <= innerHeight",
+          "true");
       browser.saveScreenshot("narrow-map");
       browser.findElement("#show-cell-panel").click();
       browser.waitForScript(

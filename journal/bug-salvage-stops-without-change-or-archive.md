@@ -12,8 +12,9 @@ The project's reviews recorded two inputs for which a salvage gave no result at 
 
 The option is not the default, because the file usually exists, and the stubs of its plans would be lost without it.
 
-**What remains.** A salvage still stops if a later archive change follows the lost change. The lost one may be an archive change too, and the later lists only the difference, so lasting closures could be removed.
-The archive directory has that change, unless it is lost as well.
+The lost change may be an archive change, and a later one lists only the difference, so lasting closures could be removed. The kept plans therefore come from a store or backup that has applied the last archive.
+
+**What remains.** If none has, the salvage still stops. That needs the same change lost from every input, and a later archive that no readable index or full backup has applied.
 
 **Tests.** `SalvageBackupTest`, which stopped with the old errors before; `MaintenanceChainTest` omits the archive in a quarter of its salvages.
 

@@ -3,6 +3,7 @@
 import itertools
 import json
 import random
+import shutil
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -107,6 +108,24 @@ def test_salvage_ignores_a_disk_that_a_forced_recovery_of_0_3_0_gave_up():
             in cluster.run_command(*arguments, f"--data={old_disk}", "--output=with").stdout
         )
         assert (cluster.directory / "with").read_bytes() == (cluster.directory / "without").read_bytes()
+
+
+@pytest.mark.known_bug("salvage-trusts-garbage-in-log")
+def test_salvage_notices_a_disk_that_has_dropped_its_last_writes():
+    with Cluster(region_count=1) as cluster:
+        disk = cluster.get_data_directory(cluster.names[0])
+        cluster.terminate_nodes()
+        earlier_content = shutil.copytree(disk, cluster.directory / "earlier-content")
+        cluster.start_nodes()
+        cluster.submit_plan(create_flight("dropped", get_slot_start(3600)))
+        cluster.kill_nodes()
+        shutil.rmtree(disk)
+        earlier_content.rename(disk)
+
+        cluster.run_command("salvage", f"--data-root={cluster.data_root}", "--output=salvaged")
+
+        report = json.loads((cluster.directory / "salvaged.report.json").read_text())
+        assert not all(partition["complete"] for partition in report["partitions"])
 
 
 def list_plans(cluster, node):

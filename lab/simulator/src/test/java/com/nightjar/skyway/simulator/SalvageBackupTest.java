@@ -203,6 +203,39 @@ final class SalvageBackupTest {
   }
 
   @Test
+  void keepsLastingFreezeThatOnlyLostArchiveChangeNamed() throws Exception {
+    cluster = ModelCluster.createCluster(Files.createDirectory(directory.resolve("one")), 1, 1, 1);
+    Topology.Node node = cluster.directory.getTopology().nodes().getFirst();
+    Path blocks = cluster.dataRoot.resolve(node.name()).resolve("state/store/plans.blocks");
+    Constraint constraint =
+        new Constraint.Freeze(
+            Window.createOpenEnded(ScriptedCluster.WINDOW.startNanos()),
+            CellSet.of(airspace.getCell(0, 0)));
+    DecidedPlan freeze =
+        cluster.submitPlan(Plan.ofConstraints("city", "fire", List.of(constraint)));
+    cluster.writeStores(node);
+    int changeOffset = (int) Files.size(blocks);
+    for (String name : List.of("first", "second")) {
+      cluster.clock.unixMicros += TimeUnit.DAYS.toMicros(3);
+      cluster.archivePlans(directory.resolve(name + BackupChain.ARCHIVE_SUFFIX));
+      cluster.writeStores(node);
+    }
+    byte[] content = Files.readAllBytes(blocks);
+    content[changeOffset + 3] ^= 1;
+    Files.write(blocks, content);
+    cluster.isArchiveLost = true;
+
+    SalvageResult result = salvageCluster();
+
+    assertThat(result.report.damagedFiles()).anyMatch(problem -> problem.contains("version 1 of"));
+    ModelCluster successor =
+        cluster.restoreCluster(List.of(result.backup.getPath()), directory.resolve("new"), null);
+    assertThat(successor.getRule().isActive(freeze.getId())).isTrue();
+    assertThat(successor.getRule().getConfiguration().getArchive().range())
+        .isEqualTo(result.backup.getBase().range());
+  }
+
+  @Test
   void protectsMoreReplacedPlansThanOneChangeHolds() throws Exception {
     List<PlanId> lostIds = new ArrayList<>();
     for (int slot = 0; slot <= DamagedZones.MAX_REPLACED_PLAN_COUNT; slot++) {

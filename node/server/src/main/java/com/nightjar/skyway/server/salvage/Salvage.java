@@ -49,7 +49,7 @@ public final class Salvage {
   private final Layout layout;
   private final Airspace airspace;
   private final long cut;
-  private final boolean lacksArchivedPlans;
+  private final boolean mayNeedArchiveRepair;
   private final SalvagedHistory history;
   private final LaterVersions laterVersions;
 
@@ -78,7 +78,7 @@ public final class Salvage {
             airspace,
             new History.Loss(request.cluster().getClusterId(), cut, reconstruction.createState()),
             progress);
-    lacksArchivedPlans = knownPosition < history.getAfter();
+    boolean lacksArchivedPlans = knownPosition < history.getAfter();
     if (lacksArchivedPlans && !request.isArchiveLost()) {
       throw new IOException(
           "the cluster has archived its plans through position %s, but a zone is known only through %s; add the archive directory with --backup, or state with --lost-archive that it is lost"
@@ -86,7 +86,7 @@ public final class Salvage {
                   Positions.formatPosition(history.getAfter()),
                   Positions.formatPosition(knownPosition)));
     }
-    requireKnownArchive();
+    mayNeedArchiveRepair = checkLostChanges() || lacksArchivedPlans;
     laterVersions = new LaterVersions(reconstruction, coverage, history, cut);
   }
 
@@ -119,21 +119,24 @@ public final class Salvage {
   }
 
   /**
-   * An archive change lists only the difference from the one before, which may be a lost change.
+   * Reports the lost changes, and returns whether an archive change follows one. That lists only
+   * the difference from the one before, so a source must then have the whole list of kept plans.
    */
-  private void requireKnownArchive() throws IOException {
-    long archivePosition = history.getBase().removalPosition();
+  private boolean checkLostChanges() throws IOException {
+    boolean affectsArchive = false;
     for (DecidedPlan placeholder : reconstruction.plans.listPlaceholders()) {
       long number = Configuration.Version.of(placeholder).number();
-      if (placeholder.position() < archivePosition) {
+      affectsArchive |= placeholder.position() < history.getBase().removalPosition();
+      if (affectsArchive && history.listAppliedRanges().isEmpty()) {
         throw new IOException(
-            "version %d of the configuration is lost, and a later archive may depend on it; supply a backup, the archive directory or another data directory"
+            "version %d of the configuration is lost, and a later archive that no input has applied may depend on it; supply a backup, the archive directory or another data directory"
                 .formatted(number));
       }
       survivors.damagedFiles.add(
           "no input has version %d of the configuration, so its change must be repeated"
               .formatted(number));
     }
+    return affectsArchive;
   }
 
   private SalvageReport writeOutputs(Path backupFile) throws IOException {
@@ -156,7 +159,7 @@ public final class Salvage {
             .map(this::resolvePlanInDoubt)
             .toList();
     version = reconstruction.plans.createConfiguration().getVersion();
-    if (lacksArchivedPlans && history.findReleaseOfLostPlans() instanceof RetentionEdit edit) {
+    if (mayNeedArchiveRepair && history.findArchiveRepair() instanceof RetentionEdit edit) {
       history.extendArchive(edit, fileChange(edit, Archive.CHANGE_REFERENCE));
     }
     boolean hasDamagedZones = recordDamage(newDamage);

@@ -18,6 +18,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -84,25 +85,38 @@ final class SalvagedHistory implements History {
   }
 
   /**
-   * Returns the edit after which the archive keeps only plans that survive, or null if it does so
-   * already. An edit must extend the archive, so this one adds one position.
+   * Returns the edit after which the archive keeps the needed plans that survive, or null if it
+   * does so already. An edit must extend the archive, so this one adds one position.
    */
-  @Nullable RetentionEdit findReleaseOfLostPlans() throws IOException {
+  @Nullable RetentionEdit findArchiveRepair() throws IOException {
     ArchivedRange range = base.range();
     long through = range.through() + 1;
+    Set<Long> neededPositions = new HashSet<>(range.keptPositions());
+    neededPositions.add(through);
+    listAppliedRanges().forEach(applied -> neededPositions.addAll(applied.keptPositions()));
     List<Long> keptPositions = new ArrayList<>();
-    DigestCheck check = new DigestCheck(plan -> keptPositions.add(plan.position()), base);
+    DigestCheck check = new DigestCheck(_ -> {}, base);
     visitPlans(plan -> {
-      if (plan.position() <= through) {
+      if (plan.position() <= through
+          && (plan.isAdmittedChange() || neededPositions.contains(plan.position()))) {
+        keptPositions.add(plan.position());
         check.visitPlan(plan);
       }
     });
-    return Set.copyOf(keptPositions).containsAll(range.keptPositions())
+    return keptPositions.equals(range.keptPositions())
         ? null
         : RetentionEdit.of(
             range,
             new ArchivedRange(through, range.cutoffSeconds(), keptPositions),
             check.getSummary());
+  }
+
+  /** Returns the last archive as sources have applied it. An incremental base has no cutoff. */
+  List<ArchivedRange> listAppliedRanges() {
+    return survivors.sources.stream()
+        .map(PlanSource::getRemovedRange)
+        .filter(range -> range.through() == base.range().through() && range.cutoffSeconds() > 0)
+        .toList();
   }
 
   /** Follows the admission of {@code edit} at {@code position}. */

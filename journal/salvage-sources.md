@@ -55,3 +55,14 @@ One frame in 512 has no such padding; if it is the last, and old content follows
 | **Verify every file; skip a defective node; build everything if a shard has no other** | The fallback is the plain restore, and leaves the sources in place. |
 
 **Cost.** A salvage reads each backup once more. `--adopt` reads every block, table and run of each node once, where it read 60 s of plans.
+
+## The sweeps
+
+`MaintenanceChainTest` runs chains of backups, archives, layout changes, restores, salvages, adoptions and repeated salvages over real stores with damaged files. Its cluster is a model: the serial rule decides, there are no logs,
+and resends follow the nodes' rules. Real engines load the restored stores for the rivals. `RandomSalvageTest` has real logs and faults, but only one cluster's life.
+
+| finding | cause |
+|---|---|
+| A sibling's backup counted as the cluster's (chain 3) | See above. A successor also inherited the range of another restore of its backup from `--cluster`. |
+| A repeated salvage refused a later disk (chain 1729) | A placeholder below the origin was taken for an inherited one. `SalvageState` now lists them. |
+| A repeated salvage reported other times (logs 1000) | The clock offset came from the last stored plan, and ignored the replayed ones. |

@@ -34,6 +34,8 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The backups that a salvage gets: of predecessors, in directories, and damaged ones. */
 final class SalvageBackupTest {
@@ -150,13 +152,19 @@ final class SalvageBackupTest {
     }
   }
 
-  @Test
-  void replacesLostChangeByPlaceholderUntilLaterInputHasIt() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacesLostChangeByPlaceholderUntilLaterInputHasIt(boolean isInherited) throws Exception {
     cluster.changeConfiguration(DamagedZones.NONE, "lost");
     Path full = writeBackup("full");
     cluster.changeConfiguration(DamagedZones.NONE, "kept");
     Path incremental = directory.resolve("incremental");
     cluster.writeBackup(incremental, new BackupFile(full));
+    if (isInherited) {
+      cluster = cluster.restoreCluster(List.of(full, incremental), directory.resolve("next"), null);
+      Directories.deleteTree(cluster.dataRoot);
+      Files.createDirectory(cluster.dataRoot);
+    }
 
     SalvageResult first = salvageCluster(incremental);
     SalvageResult second =

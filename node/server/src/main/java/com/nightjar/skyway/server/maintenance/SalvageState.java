@@ -12,9 +12,13 @@ import java.util.UUID;
  *
  * @param lastPosition the plans above it were filed by the salvage, and not by the cluster
  * @param attempts those that are in doubt
+ * @param placeholderPositions the plans that the salvage has inserted for lost changes
  */
 public record SalvageState(
-    long lastPosition, List<KnownPositions> knownPositions, List<Attempt> attempts) {
+    long lastPosition,
+    List<KnownPositions> knownPositions,
+    List<Attempt> attempts,
+    List<Long> placeholderPositions) {
 
   /**
    * For each partition of a layout, the position through which every plan that touches it is kept
@@ -53,14 +57,16 @@ public record SalvageState(
     return new SalvageState(
         reader.readLong(),
         reader.readList(KnownPositions::readFrom),
-        reader.readList(Attempt::readFrom));
+        reader.readList(Attempt::readFrom),
+        reader.readList(BinaryReader::readLong));
   }
 
   void writeTo(BinaryWriter writer) {
     writer
         .writeLong(lastPosition)
         .writeList(knownPositions, KnownPositions::writeTo)
-        .writeList(attempts, Attempt::writeTo);
+        .writeList(attempts, Attempt::writeTo)
+        .writeList(placeholderPositions, (position, _) -> writer.writeLong(position));
   }
 
   static UUID readId(BinaryReader reader) {

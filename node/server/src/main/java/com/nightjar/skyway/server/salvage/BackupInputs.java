@@ -128,8 +128,7 @@ final class BackupInputs {
           loss.state() instanceof SalvageState state
               ? state.lastPosition()
               : Math.max(loss.cut(), scan.lastUnfiledPosition);
-      return new EarlierSalvageSource(
-          file, Math.min(through, lastPosition), loss, layouts, cluster.getOrigin().position());
+      return new EarlierSalvageSource(file, Math.min(through, lastPosition), loss, layouts);
     }
     long forkPosition = findForkPosition(file, scan);
     if (forkPosition < through) {

@@ -22,19 +22,18 @@ final class EarlierSalvageSource extends BackupSource {
   private record KnownPositions(ShardMap shardMap, List<Long> positionsByPartition) {}
 
   private final long cut;
-  private final long originPosition;
+  private final List<Long> placeholderPositions;
   private final List<KnownPositions> knownPositions = new ArrayList<>();
   private final List<SalvageState.Attempt> attempts;
   private final Set<Long> openPositions;
 
-  EarlierSalvageSource(
-      BackupFile file, long through, History.Loss loss, KnownLayouts layouts, long originPosition) {
+  EarlierSalvageSource(BackupFile file, long through, History.Loss loss, KnownLayouts layouts) {
     super(file, through, /* isOwnHistory= */ true);
-    this.originPosition = originPosition;
     SalvageState state = loss.state();
     // The cut also rests on logs that counted as intact, so only release 0.4.0 needs it.
     cut = state == null ? loss.cut() : Positions.ORIGIN;
     attempts = state == null ? List.of() : state.attempts();
+    placeholderPositions = state == null ? List.of() : state.placeholderPositions();
     openPositions =
         attempts.stream().map(SalvageState.Attempt::position).collect(Collectors.toSet());
     for (Layout layout : layouts.listLayouts()) {
@@ -62,11 +61,10 @@ final class EarlierSalvageSource extends BackupSource {
     return super.hasOutcome(zone, position) && !openPositions.contains(position);
   }
 
-  /** A later disk may have the change itself. A placeholder below the origin is inherited. */
+  /** A later disk may have the change that a placeholder stands for. */
   @Override
   boolean isOwnPlan(DecidedPlan plan) {
-    return super.isOwnPlan(plan)
-        && (plan.position() <= originPosition || !LostChanges.isPlaceholder(plan));
+    return super.isOwnPlan(plan) && !placeholderPositions.contains(plan.position());
   }
 
   List<SalvageState.Attempt> listAttempts() {

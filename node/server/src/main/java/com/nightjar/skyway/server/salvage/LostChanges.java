@@ -52,11 +52,4 @@ final class LostChanges {
     }
     return complete;
   }
-
-  static boolean isPlaceholder(DecidedPlan plan) {
-    return plan.isAdmittedChange()
-        && plan.position()
-            == Positions.createPosition(Positions.getMicros(plan.position()), NODE_INDEX)
-        && Configuration.Version.of(plan).reference().equals(REFERENCE);
-  }
 }

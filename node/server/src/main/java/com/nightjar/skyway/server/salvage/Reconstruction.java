@@ -31,6 +31,7 @@ final class Reconstruction {
   private final List<OpenAttempt> attempts;
   private final Set<ShardLog> intactLogs = new HashSet<>();
   private long lastPosition;
+  private long lastPlanPosition;
   private long clockOffsetMicros;
 
   Reconstruction(Survivors survivors, Consumer<String> progress) throws IOException {
@@ -52,6 +53,7 @@ final class Reconstruction {
           "replaying %d log entries without a stored outcome".formatted(attempts.size()));
       decideAttempts();
     } while (countOpenHandovers() < handoverCount);
+    replayedPlans.forEach(this::recordClockOffset);
   }
 
   Coverage createCoverage() throws IOException {
@@ -76,7 +78,8 @@ final class Reconstruction {
                         .mapToObj(partition -> closed.getPartitionPosition(layout, partition))
                         .toList()))
             .toList(),
-        attempts.stream().flatMap(OpenAttempt::streamParts).toList());
+        attempts.stream().flatMap(OpenAttempt::streamParts).toList(),
+        plans.listPlaceholders().stream().map(DecidedPlan::position).toList());
   }
 
   /** Returns the attempts that may have had any verdict, in position order. */
@@ -89,7 +92,7 @@ final class Reconstruction {
     return lastPosition;
   }
 
-  /** Returns the {@link EncodedPlan#clockOffsetMicros} of the last stored plan. */
+  /** Returns the {@link EncodedPlan#clockOffsetMicros} of the last decided plan. */
   long getClockOffsetMicros() {
     return clockOffsetMicros;
   }
@@ -122,7 +125,14 @@ final class Reconstruction {
 
   private void addStoredPlan(DecidedPlan plan) {
     plans.offerPlan(plan);
-    clockOffsetMicros = plan.plan().clockOffsetMicros();
+    recordClockOffset(plan);
+  }
+
+  private void recordClockOffset(DecidedPlan plan) {
+    if (plan.position() > lastPlanPosition) {
+      lastPlanPosition = plan.position();
+      clockOffsetMicros = plan.plan().clockOffsetMicros();
+    }
   }
 
   private long countOpenHandovers() {

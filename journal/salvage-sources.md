@@ -66,3 +66,4 @@ and resends follow the nodes' rules. Real engines load the restored stores for t
 | A sibling's backup counted as the cluster's (chain 3) | See above. A successor also inherited the range of another restore of its backup from `--cluster`. |
 | A repeated salvage refused a later disk (chain 1729) | A placeholder below the origin was taken for an inherited one. `SalvageState` now lists them. |
 | A repeated salvage reported other times (logs 1000) | The clock offset came from the last stored plan, and ignored the replayed ones. |
+| A cursor among a salvage's plans was accepted after a restore of the original cluster's later backup (chains 1460 and 1877) | Its position lay below that backup's end. A suffix that names no salvage of the history now gets `history_lost`. The check had also used the plan's position as its session token, which no node issues there. |

@@ -356,10 +356,18 @@ final class MaintenanceChain {
     for (DecidedPlan plan : cluster.listPlans()) {
       if (!(successor.findPlan(plan.getId()) instanceof DecidedPlan kept)
           || kept.position() != plan.position()) {
-        String position = Positions.formatPosition(plan.position());
+        // A node issues its present position as the session token of a plan that a salvage kept.
+        long salvagePosition = cluster.directory.getLineage().findSalvagePosition(plan.position());
+        boolean isSalvaged = salvagePosition >= plan.position();
+        long session = isSalvaged ? cluster.directory.getOrigin().position() + 1 : plan.position();
+        String position =
+            Positions.formatPosition(plan.position())
+                + (isSalvaged
+                    ? Lineage.CURSOR_SEPARATOR + Positions.formatPosition(salvagePosition)
+                    : "");
         for (ThrowingCallable check :
             List.<ThrowingCallable>of(
-                () -> lineage.requireRetained("session", plan.position()),
+                () -> lineage.requireRetained("session", session),
                 () ->
                     FeedCursor.requireRetained(lineage, position, /* isSuffixRequired= */ true))) {
           assertThatThrownBy(check).hasFieldOrPropertyWithValue("code", ErrorCode.HISTORY_LOST);

@@ -1,7 +1,9 @@
 package com.nightjar.skyway.server.feed;
 
 import com.nightjar.skyway.model.ClusterVersion;
+import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.server.cluster.Lineage;
 import com.nightjar.skyway.server.configuration.ApiConfig;
 import com.nightjar.skyway.server.request.RequestContext;
@@ -32,6 +34,13 @@ public final class FeedCursor {
       String[] parts = splitCursor(after);
       long salvagePosition =
           parts.length == 1 ? Positions.ORIGIN : Positions.parsePosition("after", parts[1]);
+      if (parts.length > 1
+          && lineage.lostRanges().stream()
+              .noneMatch(range -> range.keptThrough() == salvagePosition)) {
+        throw new RequestException(
+            ErrorCode.HISTORY_LOST,
+            "after comes from a salvaged history that a restore has given up; discard the value, read your plans again and resend the missing ones");
+      }
       lineage.requireRetained(
           "after", parseStart(after), isSuffixRequired ? salvagePosition : Long.MAX_VALUE);
     }

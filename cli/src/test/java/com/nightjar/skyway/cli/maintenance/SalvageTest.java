@@ -15,6 +15,7 @@ import com.nightjar.skyway.client.Feed;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Cells;
+import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.FreezeExit;
@@ -146,9 +147,25 @@ final class SalvageTest {
               List.of(),
               List.of(release.id()));
       assertThatThrownBy(() -> client.submitPlan(climb)).hasMessageContaining("damaged zone");
-      FreezeExit exit = new FreezeExit(damagedCell, 0, window.startNanos());
-      Plan departure = climb.withOptions(new Plan.Options(RuleVersion.DEFAULT, exit, null, false));
-      assertThat(successor.client.submitPlan(departure).status()).isEqualTo(PlanStatus.ADMITTED);
+      Plan.Options exit =
+          new Plan.Options(
+              RuleVersion.DEFAULT,
+              new FreezeExit(damagedCell, 0, window.startNanos()),
+              null,
+              false);
+      assertThatThrownBy(() -> client.submitPlan(climb.withOptions(exit)))
+          .hasMessageContaining("damaged zone");
+
+      Constraint freeze = new Constraint.Freeze(window, CellSet.of(damagedCell));
+      successor.client.submitPlan(Plan.ofConstraints("city", "fire", List.of(freeze)));
+      Reservation tomorrow =
+          new Reservation(
+              CellSet.of(damagedCell), 1, window.shiftWindow(Duration.ofDays(1).toNanos()));
+      Plan booking = climb.withEffects(List.of(tomorrow), List.of(), climb.replaces());
+      assertThatThrownBy(() -> client.submitPlan(booking.withOptions(exit)))
+          .hasMessageContaining("damaged zone");
+      assertThat(successor.client.submitPlan(climb.withOptions(exit)).status())
+          .isEqualTo(PlanStatus.ADMITTED);
     }
   }
 

@@ -8,7 +8,6 @@ import com.nightjar.skyway.model.DamagedZones;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.ErrorCode;
-import com.nightjar.skyway.model.FilingDeadline;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanIdentity;
@@ -85,24 +84,23 @@ public final class SalvageGuard {
     if (plan.replaces().isEmpty()) {
       throw createFilingRefusal();
     }
-    // The exit is later checked against the targets, like any other.
-    if (plan.options().exit() != null) {
-      return CompletableFuture.completedFuture(null);
-    }
     CompletableFuture<Map<PlanId, DecidedPlan>> targetsById =
         calls.readDecidedPlans(
             context, plan.replaces(), context.withConsistency(Consistency.LATEST).getBound());
     calls.flushRequests();
-    return targetsById.thenAccept(targets -> {
-      targets.values().forEach(context.caller()::authorizeReplacing);
-      List<Plan> held =
-          targets.values().stream().map(target -> target.plan().decodePlan()).toList();
-      Airspace airspace = config.layouts().getAirspace();
-      if (FilingDeadline.findNewFlightWindow(selectDamagedCells(plan, airspace), held, airspace)
-          != null) {
-        throw createFilingRefusal();
-      }
-    });
+    Airspace airspace = config.layouts().getAirspace();
+    return targetsById
+        .thenCompose(targets -> {
+          targets.values().forEach(context.caller()::authorizeReplacing);
+          return new ExitCheck(calls, context, airspace, selectDamagedCells(plan, airspace))
+              .addsOnlyExit(
+                  targets.values().stream().map(target -> target.plan().decodePlan()).toList());
+        })
+        .thenAccept(isPermitted -> {
+          if (!isPermitted) {
+            throw createFilingRefusal();
+          }
+        });
   }
 
   /** Returns {@code plan} with only the cells that lie in a damaged zone or corridor network. */
@@ -152,7 +150,7 @@ public final class SalvageGuard {
 
   private static RequestException createFilingRefusal() {
     return createRefusal(
-        "only emergencies, exits and lost flights, sent with resent=true, get new airspace there");
+        "only emergencies, exits from a freeze and lost flights, sent with resent=true, get new airspace there");
   }
 
   private static RequestException createRefusal(String consequence) {

@@ -446,7 +446,9 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
                                 .scheduler()
                                 .encodeOutput(
                                     context,
-                                    () -> ResponseEncoder.encodeListing(answer),
+                                    () ->
+                                        ResponseEncoder.encodeListing(
+                                            answer, listings::formatCursor),
                                     Message::getSerializedSize),
                         services.responseBudget().reserveResponse(context, answer))));
   }

@@ -18,10 +18,12 @@ import com.nightjar.skyway.api.ReviewAnswer;
 import com.nightjar.skyway.api.StateAnswer;
 import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.server.grpc.v1.SkywayProto;
 import java.util.Iterator;
 import java.util.Locale;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the services' answers to messages. */
@@ -149,7 +151,8 @@ final class ResponseEncoder {
     return builder.build();
   }
 
-  static SkywayProto.PlanPage encodeListing(ListingAnswer answer) {
+  static SkywayProto.PlanPage encodeListing(
+      ListingAnswer answer, LongFunction<String> cursorFormatter) {
     SkywayProto.PlanPage.Builder builder =
         SkywayProto.PlanPage.newBuilder().setAppliedSet(encodeAppliedSet(answer.appliedSet()));
     setIfPresent(answer.nextAfter(), builder::setNextAfter);
@@ -161,7 +164,8 @@ final class ResponseEncoder {
       if (byteCount >= MAX_PAGE_BYTES
           && plan.plan() != null
           && builder.getPlansCount() < answer.plans().size()) {
-        builder.setNextAfter(plan.position());
+        builder.setNextAfter(
+            cursorFormatter.apply(Positions.parsePosition("position", plan.position())));
         break;
       }
     }

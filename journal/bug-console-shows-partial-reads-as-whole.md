@@ -22,6 +22,7 @@ The tests are in `ConsoleClosureTest` and `ConsoleMessageTest`.
 | 12. An expired token left its search in the address bar | The fragment now moves to the tab's storage, and returns for the same operator | `restoresSearchAfterTokenExpiryOnlyForItsUser` |
 | Back lost the focus | Pages are built anew, and load later. `focus.js` remembers the link by URL, and waits for it until the user acts | `restoresTheFocusAfterBack` |
 | "Saint Louis" was in Senegal | Names now match with "St.", "Ft." and "Mt.", and as "New York City" and "Washington DC" | `findsACityByItsCommonNames` |
+| An id of 48 zeros gave "no plan has id redacted" | That value stands for a hidden id in answers. The message now has the digits | `HttpApiTest` |
 | A preemption, an excluded amendment and the State column at 1,280 px were unclear | Each has its text, and a table wraps by its own width | `explainsAnExcludedAmendmentAndAPreemption` |
 
 ## Options that were not built

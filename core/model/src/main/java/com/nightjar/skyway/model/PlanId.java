@@ -87,9 +87,11 @@ public record PlanId(long prefix, long hashHigh, long hashLow) implements Compar
 
   @Override
   public String toString() {
-    if (equals(REDACTED)) {
-      return REDACTED_TEXT;
-    }
+    return equals(REDACTED) ? REDACTED_TEXT : formatDigits();
+  }
+
+  /** Returns the id as a request states it, even if it equals {@link #REDACTED}. */
+  public String formatDigits() {
     HexFormat format = HexFormat.of();
     return format.toHexDigits(prefix) + format.toHexDigits(hashHigh) + format.toHexDigits(hashLow);
   }

@@ -199,7 +199,7 @@ public final class ReadService {
 
   private String describeUnknownPlan(PlanId id) {
     return "no plan has id "
-        + id
+        + id.formatDigits()
         + (replica.getArchive().stubsAfter() == Positions.ORIGIN
             ? ""
             : ", unless it is in an archive of 0.2.0");

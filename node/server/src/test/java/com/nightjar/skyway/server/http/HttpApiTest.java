@@ -295,6 +295,7 @@ class HttpApiTest {
         "/v1/plans?after=x | 400 | after is \"x\"",
         "/v1/plans?status=pending | 400 | status is \"pending\"",
         "/v1/plans?reference=a | 400 | operator and reference together",
+        "/v1/plans/000000000000000000000000000000000000000000000000 | 404 | no plan has id 0000",
         "/v1/plans/unknown | 404 | no plan has id \"unknown\"",
         "/v1/grid | 400 | center is \"\"",
         "/v1/grid?center=91,0 | 400 | center is \"91,0\"",

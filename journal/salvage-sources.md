@@ -67,3 +67,5 @@ and resends follow the nodes' rules. Real engines load the restored stores for t
 | A repeated salvage refused a later disk (chain 1729) | A placeholder below the origin was taken for an inherited one. `SalvageState` now lists them. |
 | A repeated salvage reported other times (logs 1000) | The clock offset came from the last stored plan, and ignored the replayed ones. |
 | A cursor among a salvage's plans was accepted after a restore of the original cluster's later backup (chains 1460 and 1877) | Its position lay below that backup's end. A suffix that names no salvage of the history now gets `history_lost`. The check had also used the plan's position as its session token, which no node issues there. |
+
+The chains 1000 to 1999 ran once, before the last three fixes: 995 passed, and the other five (those named above, 1247 and 1253) pass now. Of the disasters with logs, the first 50 from seed 1000 ran, with that one failure.

@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -76,6 +77,8 @@ class ZoneIdentityClusterTest extends AbstractFlightClusterTest {
           enlarged name       | a::0:1 b::1:4       | a::0:4                     | PPPP....
           moved name          | a::0:1              | a::3:4                     | ...P....
           exchanged names     | a::0:1 b::3:4       | b::0:1 a::3:4              | B..B....
+          exchanged neighbors | a::0:1 b::1:2       | b::0:1 a::1:2              | BB......
+          row inside the next | :2:0:4 :1:3:4       | :1:0:5                     | BBBBB...
           renamed             | a:1:0:1             | b:1:0:1                    | P.......
           copied              | a::0:1              | b::0:1 c::0:1              | B.......
           enlarged equal name | a::0:1 a::3:4       | a::0:2 a::3:4              | BB.x....
@@ -148,6 +151,47 @@ class ZoneIdentityClusterTest extends AbstractFlightClusterTest {
     assertThat(revocation.exitCode()).as("%s", revocation).isZero();
     assertThat(readState()).isEqualTo("P.......");
     assertThat(source.listPlans()).hasSize(1);
+  }
+
+  @Test
+  void nextActivationGetsThePermitsOfTheLastOne() throws IOException {
+    submitEndedClosure("R-12 [0000abcd] (1/2)", new Permits(List.of("bolt"), false), -600);
+    submitEndedClosure("R-12 (1/2)", new Permits(List.of("bolt"), false), -600);
+    submitEndedClosure("R-12", PERMITS, -300);
+
+    source.syncZones(parseFile("R-12::0:1"));
+
+    assertThat(readState()).isEqualTo("P.......");
+  }
+
+  @Test
+  void renumberedRowsCountAsMissing() {
+    IntFunction<Map<String, Object>> createRow =
+        index -> createZone("", String.valueOf(index), 2 * index, 2 * index + 1);
+    source.syncZones(IntStream.range(0, 24).mapToObj(createRow).toList());
+
+    ZoneSyncAnswer answer =
+        source.syncZones(
+            IntStream.range(12, 24)
+                .mapToObj(
+                    index -> createZone("", String.valueOf(index - 12), 2 * index, 2 * index + 1))
+                .toList());
+
+    assertThat(answer.defect()).contains("lack 12 active zone");
+    assertThat(readState()).isEqualTo("x.x.x.x.");
+  }
+
+  private void submitEndedClosure(String reference, Permits permits, long endOffsetSeconds)
+      throws IOException {
+    Plan zone = importPlans(parseFile("R-12::0:1")).getFirst();
+    long endSeconds = Instant.now().getEpochSecond() + endOffsetSeconds;
+    Window window = Window.ofSeconds(endSeconds - 120, endSeconds);
+    clients.submitPlan(
+        Plan.ofConstraints(
+            source.operator(),
+            "zones/ch/" + reference,
+            Closures.editPermits(
+                List.of(zone.constraints().getFirst().withWindow(window)), _ -> permits)));
   }
 
   @Test

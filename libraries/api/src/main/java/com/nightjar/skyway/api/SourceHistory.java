@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -45,9 +46,19 @@ final class SourceHistory {
     if (plan.findEnclosingWindow() == null) {
       String zoneReference = findZone(References.removeCancellationSuffix(plan.reference()));
       lastCancellationByZone.put(zoneReference, listed);
-      endedPartsByZone.remove(zoneReference);
+      removeOutdatedParts(
+          listed,
+          ended ->
+              ended.zoneReference.equals(zoneReference) || ended.getLabel().equals(zoneReference));
     } else if (Closures.hasOnlyFreezes(plan)) {
-      addClosure(new StoredClosure(listed, findZone(plan.reference()), comparison));
+      StoredClosure closure = new StoredClosure(listed, findZone(plan.reference()), comparison);
+      removeOutdatedParts(
+          listed,
+          ended ->
+              ended.zoneReference.equals(closure.zoneReference)
+                  || (ended.geometry.equals(closure.geometry)
+                      && ended.getLabel().equals(closure.getLabel())));
+      addClosure(closure);
     }
   }
 
@@ -66,6 +77,18 @@ final class SourceHistory {
   /** Returns whether only the order of the files separated the closure's zone from another. */
   boolean hasSharedReference(StoredClosure closure) {
     return numberedReferences.contains(closure.zoneReference);
+  }
+
+  /** A closure that had ended when its zone got the plan {@code later} may have missed a change. */
+  private void removeOutdatedParts(ListedPlan later, Predicate<StoredClosure> isOfZone) {
+    for (Map<String, StoredClosure> parts : endedPartsByZone.values()) {
+      parts
+          .values()
+          .removeIf(ended ->
+              Objects.requireNonNull(ended.plan.findEnclosingWindow()).getEndSeconds()
+                      <= later.filedAt().getEpochSecond()
+                  && isOfZone.test(ended));
+    }
   }
 
   private void addClosure(StoredClosure closure) {

@@ -47,7 +47,8 @@ final class ZoneMatcher {
     matchByReference((closure, zone) ->
         (zone.kind == Kind.MOVABLE_NAME || zone.kind == Kind.UNIQUE_NAME)
             && !history.hasSharedReference(closure)
-            && overlapsZone(closure, zone));
+            && overlapsZone(closure, zone)
+            && !hasExchangedName(closure, zone));
     matchByGeometry((closure, zone) -> hasLabel(closure, zone) && hasSameEffect(closure, zone));
     Set<String> movedNames = listMovedNames();
     matchByGeometry((closure, zone) ->
@@ -149,16 +150,32 @@ final class ZoneMatcher {
 
   /** Returns whether either outline has more in common with that of another unmatched id. */
   private boolean hasCloserRival(StoredClosure closure, SourceZone zone) {
-    if (closure.permits.isDefault()) {
-      return false;
-    }
     double similarity = computeSimilarity(closure, zone);
-    return zones.stream()
-            .filter(other -> other != zone && listPredecessors(other).isEmpty())
-            .anyMatch(other -> computeSimilarity(closure, other) >= similarity)
-        || unmatched.stream()
-            .filter(other -> !other.hasEnded && !other.zoneReference.equals(zone.reference))
-            .anyMatch(other -> computeSimilarity(other, zone) >= similarity);
+    return streamRivalClosures(closure)
+            .anyMatch(other -> computeSimilarity(other, zone) >= similarity)
+        || (!closure.permits.isDefault()
+            && streamRivalZones(zone)
+                .anyMatch(other -> computeSimilarity(closure, other) >= similarity));
+  }
+
+  /** Returns whether both outlines have more in common with those of other names in the files. */
+  private boolean hasExchangedName(StoredClosure closure, SourceZone zone) {
+    double similarity = computeSimilarity(closure, zone);
+    return streamRivalClosures(closure)
+            .filter(other -> zoneByReference.containsKey(other.zoneReference))
+            .anyMatch(other -> computeSimilarity(other, zone) > similarity)
+        && streamRivalZones(zone).anyMatch(other -> computeSimilarity(closure, other) > similarity);
+  }
+
+  /** Confusing two closures without permits has no effect, so those are not compared. */
+  private Stream<StoredClosure> streamRivalClosures(StoredClosure closure) {
+    return unmatched.stream()
+        .filter(other -> !closure.permits.isDefault() || !other.permits.isDefault())
+        .filter(other -> !other.hasEnded && !other.zoneReference.equals(closure.zoneReference));
+  }
+
+  private Stream<SourceZone> streamRivalZones(SourceZone zone) {
+    return zones.stream().filter(other -> other != zone && listPredecessors(other).isEmpty());
   }
 
   /** Returns the Jaccard index of the cells. */

@@ -169,7 +169,13 @@ public final class ZoneSync {
     }
     removedByReference.forEach(
         (reference, closures) -> addPart(ZonePart.ofRemoval(operator, reference, closures)));
-    zones.forEach(zone -> zone.parts.forEach(part -> removedByReference.remove(part.reference())));
+    // A zone that continues another one's closure has only taken over the reference of a missing
+    // one.
+    zones.stream()
+        .filter(zone ->
+            matcher.listPredecessors(zone).stream()
+                .allMatch(closure -> closure.zoneReference.equals(zone.reference)))
+        .forEach(zone -> zone.parts.forEach(part -> removedByReference.remove(part.reference())));
     missingCount = removedByReference.size();
   }
 

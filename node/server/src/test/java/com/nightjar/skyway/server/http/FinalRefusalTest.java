@@ -19,6 +19,7 @@ import com.nightjar.skyway.server.security.Scope;
 import com.nightjar.skyway.server.security.TokenSigner;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -53,6 +54,25 @@ final class FinalRefusalTest {
   @AfterEach
   void stopServer() {
     server.close();
+  }
+
+  @Test
+  void answersChangeOfClosuresOnlyAtItsPosition() throws Exception {
+    PlanId target = acme.submitPlan(FLIGHT).id();
+    long leadSeconds =
+        1
+            + TimeUnit.MICROSECONDS.toSeconds(
+                server.getReplica().getServiceMicros()
+                    - Positions.getMicros(server.getReplica().getLastSession()));
+    server.getReplica().advancePositions(leadSeconds + 1);
+    long startNanos = System.nanoTime();
+
+    admin.submitPlan(
+        Plan.ofConstraints("admin", "withdrawal", List.of())
+            .withEffects(List.of(), List.of(), List.of(target)));
+
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThan(Duration.ofMillis(900));
   }
 
   @Test

@@ -3,6 +3,7 @@
 import fcntl
 import json
 import shutil
+import time
 from contextlib import contextmanager
 
 import pytest
@@ -141,3 +142,31 @@ def test_key_rotation_waits_for_the_lock_and_then_reads_the_keys(arguments):
         for command in commands:
             command.wait_for_result()
         assert len(json.loads(key_set_file.read_text())["keys"]) == key_count + 2
+
+
+def test_node_that_missed_a_change_frees_its_disk_once_a_majority_has_the_plans():
+    """A sparse file makes the old generation larger than the free space."""
+    message = "the disk cannot hold two generations"
+    with Cluster() as cluster:
+        verdict = cluster.submit_plan(create_flight("before", get_slot_start(3600)))
+        wait_until((cluster.get_data_directory(NODE_C) / "data-layout").exists, 30, "C has recorded its history")
+        cluster.kill_nodes(NODE_C)
+        padding = cluster.get_data_directory(NODE_C) / "state/padding"
+        with padding.open("wb") as file:
+            file.truncate(shutil.disk_usage(padding).total)
+        cluster.run_command("layout", "change", "--partitions=2")
+        cluster.kill_nodes(NODE_B)
+
+        cluster.launch_nodes(NODE_C)
+        cluster.processes[NODE_C].wait_for_output("the layouts have changed")
+        time.sleep(3)
+        assert padding.exists()
+
+        cluster.kill_nodes(NODE_C)
+        cluster.launch_nodes(NODE_B)
+        cluster.wait_until_live(NODE_B)
+        cluster.launch_nodes(NODE_C)
+        cluster.wait_until_healthy()
+        assert message in cluster.processes[NODE_C].read_output()
+        assert not padding.exists()
+        assert cluster.read_plan(verdict["id"], node=NODE_C)["position"] == verdict["position"]

@@ -119,8 +119,12 @@ final class Generations {
     replicas.forEach(replica -> replica.startReplica(apiWakeup));
   }
 
-  /** Starts and stops replicas so that those of {@code layouts}, one or two, run. */
-  void applyLayouts(List<Layout> layouts) throws IOException, InterruptedException {
+  /**
+   * Starts and stops replicas so that those of {@code layouts}, one or two, run. {@code
+   * beforeStart} runs before a new replica starts, once all unneeded ones have stopped.
+   */
+  void applyLayouts(List<Layout> layouts, LayoutManager.Task beforeStart)
+      throws IOException, InterruptedException {
     Set<UUID> neededIds = layouts.stream().map(Layout::id).collect(Collectors.toSet());
     removeUnneededReplica(neededIds);
     for (Layout layout : layouts) {
@@ -130,10 +134,11 @@ final class Generations {
           successor.markGroupUsed();
         }
         connectSuccessor(successor);
+        removeUnneededReplica(neededIds);
+        beforeStart.runTask();
         if (isStarted) {
           successor.startReplica(apiWakeup);
         }
-        removeUnneededReplica(neededIds);
       }
     }
   }

@@ -125,12 +125,11 @@ final class LayoutGossip {
   }
 
   /**
-   * Asks all nodes for the latest generation whose history they hold, and waits for the answers.
+   * Asks all peers for the latest generation whose history they hold, and waits for the answers.
    */
   Map<String, Integer> readStoredGenerations() {
     ClusterLayouts layouts = ownLayouts.get();
-    Map<String, Integer> generationsByNode =
-        new ConcurrentHashMap<>(Map.of(nodeName, storedGeneration.getAsInt()));
+    Map<String, Integer> generationsByNode = new ConcurrentHashMap<>();
     CompletableFuture.allOf(
             layouts.listNodes().stream()
                 .filter(node -> !node.name().equals(nodeName))

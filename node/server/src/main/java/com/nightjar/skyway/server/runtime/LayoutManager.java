@@ -23,7 +23,6 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.UUID;
@@ -155,6 +154,7 @@ final class LayoutManager {
     List<Layout> ownLayouts = layouts.requireNodeLayouts(settings.nodeName());
     if (layouts.hasChanged()) {
       storeLayouts(layouts);
+      storedHistory.freeSpaceForCopy(layouts, gossip);
     }
     stateMachine = new LayoutStateMachine(settings.nodeName(), layouts, reports, System.nanoTime());
     HistoryExchange historyExchange =
@@ -343,7 +343,8 @@ final class LayoutManager {
       switch (action) {
         case LayoutAction.StoreLayouts(ClusterLayouts newLayouts) -> adoptLayouts(newLayouts);
         case LayoutAction.RunReplicas(List<Layout> ownLayouts) -> {
-          generations.applyLayouts(ownLayouts);
+          generations.applyLayouts(
+              ownLayouts, () -> storedHistory.freeSpaceForCopy(layouts, gossip));
           directory.deleteAbandonedSuccessors(layouts);
         }
         case LayoutAction.DeletePredecessors _ -> directory.deleteOtherGenerations(layouts);
@@ -377,8 +378,8 @@ final class LayoutManager {
   private void leaveCluster(boolean hasSeenSwitch) {
     mayDeleteData =
         hasSeenSwitch
-            && Collections.max(gossip.readStoredGenerations().values())
-                >= layouts.current().generation();
+            && gossip.readStoredGenerations().values().stream()
+                .anyMatch(generation -> generation >= layouts.current().generation());
     removal.complete(layouts);
   }
 
@@ -459,7 +460,10 @@ final class LayoutManager {
     }
     generations.recordRecoveries();
     storedHistory.recordLayouts(layouts, generations);
-
+    // A node that has left keeps its data, unless leaveCluster has decided otherwise.
+    if (!removal.isDone()) {
+      storedHistory.freeSpaceForCopy(layouts, gossip);
+    }
     firstStart.checkStart();
   }
 

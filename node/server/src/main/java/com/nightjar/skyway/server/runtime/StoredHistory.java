@@ -1,8 +1,11 @@
 package com.nightjar.skyway.server.runtime;
 
 import com.nightjar.skyway.membership.ClusterLayouts;
+import com.nightjar.skyway.membership.Layout;
 import com.nightjar.skyway.server.cluster.NodeDirectory;
 import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -52,6 +55,35 @@ final class StoredHistory {
             .isPresent()) {
       directory.writeDataLayouts(layouts);
       dataLayouts = layouts;
+    }
+  }
+
+  /**
+   * A node that has missed a change keeps its old data until it has the current history. If its
+   * disk cannot hold both, this deletes the old data once majorities report that they have it. The
+   * stored {@code layouts} must include every replica that is loaded.
+   */
+  void freeSpaceForCopy(ClusterLayouts layouts, LayoutGossip gossip) throws IOException {
+    Layout current = layouts.current();
+    if (getGeneration() == NO_GENERATION || getGeneration() >= current.generation()) {
+      return;
+    }
+    long copiedBytes = DiskSpace.sumFileSizes(directory.getGenerationPath(current).toFile());
+    long oldBytes = DiskSpace.sumFileSizes(directory.root().toFile()) - copiedBytes;
+    DiskSpace space = DiskSpace.measureSpace(directory.root(), /* mergeBytes= */ 0);
+    if (space.freeBytes() - space.reserveBytes() >= Math.max(0, oldBytes - copiedBytes)) {
+      return;
+    }
+    Map<String, Integer> generationsByNode = new HashMap<>(gossip.readStoredGenerations());
+    generationsByNode.values().removeIf(generation -> generation < current.generation());
+    if (current.hasMajorities(generationsByNode.keySet())) {
+      LoggerFactory.getLogger(StoredHistory.class)
+          .warn(
+              "the disk cannot hold two generations; deleting generation {}, whose plans {} have",
+              getGeneration(),
+              generationsByNode.keySet());
+      dataLayouts = null;
+      directory.deleteOtherGenerations(layouts);
     }
   }
 }

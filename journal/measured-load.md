@@ -64,4 +64,4 @@ All 3,702 verdicts were unchanged in the final listing, no cell was overloaded, 
 | A node that had just restarted counted as 1.7 to 2.6 times as slow, so a rebalance after a rolling restart would have starved it | A node's speed counts from its third minute |
 | The saved sample had no checksum. One wrong zone in it failed a rebalance with `Index 1966445568 out of bounds`, until it aged out | The file is gzipped, and dropped if its checksum differs |
 
-Not changed: a node that is down contributes no traffic to the map, and `--partitions` without any sample replaces a balanced map. The command prints both counts.
+Not changed: a node that is down contributes no traffic to the map. `--partitions` without any sample replaced a balanced map, which was [fixed later](bug-partitions-replace-balanced-map.md).

@@ -8,7 +8,7 @@ from contextlib import contextmanager
 
 import pytest
 
-from cluster_harness import Cluster, allocate_port, create_flight, get_slot_start, wait_until
+from cluster_harness import Cluster, allocate_port, create_flight, derive_cell, get_slot_start, wait_until
 from cluster_harness.http_servers import QuietHandler, run_http_server
 
 NODE_A, NODE_B, NODE_C = (f"region{index}-0" for index in range(3))
@@ -170,3 +170,21 @@ def test_node_that_missed_a_change_frees_its_disk_once_a_majority_has_the_plans(
         assert message in cluster.processes[NODE_C].read_output()
         assert not padding.exists()
         assert cluster.read_plan(verdict["id"], node=NODE_C)["position"] == verdict["position"]
+
+
+def test_new_partitions_without_sampled_traffic_do_not_replace_a_balanced_map():
+    with Cluster(region_count=1, shard_count=2) as cluster:
+        cluster.run_command("layout", "change", "--partitions=2", "--dry-run")
+        for index in range(20):
+            cells = [derive_cell(d2=index % 7)]
+            cluster.submit_plan(create_flight("flight", get_slot_start(3600 + 60 * index), cells=cells))
+        cluster.run_command("layout", "change", "--rebalance")
+        cluster.terminate_nodes()
+        for name in cluster.names:
+            (cluster.get_data_directory(name) / "traffic-sample.json.gz").unlink(missing_ok=True)
+        cluster.start_nodes()
+
+        result = cluster.run_command("layout", "change", "--partitions=2", check=False)
+
+        assert result.exit_code == 1
+        assert "would lose the balance" in result.stderr

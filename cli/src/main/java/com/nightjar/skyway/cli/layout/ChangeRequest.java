@@ -131,10 +131,15 @@ final class ChangeRequest {
     boolean keepsShards =
         topology.getShardCount() > 1
             && topology.getShardCount() == current.topology().getShardCount();
-    if (keepsShards && isRebalanceRequested && balancer.countSampledPlans() == 0) {
+    if (keepsShards
+        && balancer.countSampledPlans() == 0
+        && (isRebalanceRequested || !hasDefaultMap(current))) {
       throw RequestException.createInvalid(
-          "the nodes have sampled no plan in the last %d minutes, so there is nothing to balance; raise --traffic-minutes",
-          trafficMinutes);
+          "the nodes have sampled no plan in the last %d minutes, so %s; raise --traffic-minutes",
+          trafficMinutes,
+          isRebalanceRequested
+              ? "there is nothing to balance"
+              : "new partitions would lose the balance of the shards");
     }
     output.printf(
         "Balancing the shards by a sample of %d plans from %d of %d nodes.%n",
@@ -152,6 +157,17 @@ final class ChangeRequest {
           output);
     }
     return map;
+  }
+
+  /** Returns whether {@code layout} divides the cells as a map for unknown traffic does. */
+  private static boolean hasDefaultMap(Layout layout) {
+    ShardMap map = layout.shardMap();
+    ShardMap defaultMap =
+        new ShardBalancer(layout.airspace())
+            .createShardMap(layout.topology(), map.getPartitionCount() / map.shardCount());
+    return map.getFirstZones().isEmpty()
+        || (map.getFirstZones().equals(defaultMap.getFirstZones())
+            && map.getRangePartitions().equals(defaultMap.getRangePartitions()));
   }
 
   ChangeRecord createRecord(UUID successorId) {

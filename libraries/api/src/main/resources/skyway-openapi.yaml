@@ -514,6 +514,8 @@ paths:
       summary: Returns the replicated configuration and its history. A plan with the field change changes it.
       parameters:
         - {$ref: "#/components/parameters/Consistency"}
+        - {name: after_version, in: query, description: "Limits the history to one page above this version. Continue after its last entry until a page is empty.", schema: {type: integer, minimum: 0}}
+        - {name: cells, in: query, description: Omits capacities and default_cells from the history., schema: {type: string, enum: ["false"]}}
       responses:
         "200":
           description: Without scope configuration, authority or read, only the rule changes and one's own settings.

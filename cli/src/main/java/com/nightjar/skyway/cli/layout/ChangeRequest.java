@@ -85,7 +85,7 @@ final class ChangeRequest {
       return null;
     }
     Airspace airspace = CorridorAdditions.addCorridors(current.airspace(), additions);
-    ConfigurationAnswer latest = client.readConfiguration();
+    ConfigurationAnswer latest = client.readConfigurationWithoutCells();
     Configuration configuration = latest.toConfiguration();
     CorridorExtensions.requireRetired(
         current.airspace(),

@@ -6,6 +6,7 @@ import com.nightjar.skyway.api.LayoutProgress;
 import com.nightjar.skyway.api.LayoutStep;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.ResponseJson;
+import com.nightjar.skyway.client.ConfigurationPages;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.membership.ClusterLayouts;
 import com.nightjar.skyway.membership.Layout;
@@ -116,15 +117,17 @@ final class LayoutCalls {
 
   /** Returns whether a latest read shows a handover of the current generation. */
   boolean isHandoverDecided(ClusterLayouts layouts) {
-    Configuration configuration = client.readConfiguration().toConfiguration();
+    Configuration configuration = client.readConfigurationWithoutCells().toConfiguration();
     return LayoutEdit.findHandover(configuration, layouts.current().id().toString()) != null;
   }
 
   /** Returns whether {@code node}, which has completed a change, completed a different one. */
   boolean isSuccessorAbandoned(ClusterLayouts layouts, Topology.Node node) {
     return LayoutEdit.isAbandoned(
-        client
-            .callNode(node, "/v1/configuration?consistency=latest", null, ConfigurationAnswer.class)
+        new ConfigurationPages(
+                "/v1/configuration?consistency=latest",
+                target -> client.callNode(node, target, null, ConfigurationAnswer.class))
+            .readWithoutCells()
             .toConfiguration(),
         layouts.current().id().toString(),
         String.valueOf(layouts.findSuccessorId()));
@@ -154,7 +157,7 @@ final class LayoutCalls {
     String predecessorId = current.id().toString();
     String successorId = id.toString();
     while (true) {
-      Configuration configuration = client.readConfiguration().toConfiguration();
+      Configuration configuration = client.readConfigurationWithoutCells().toConfiguration();
       if (LayoutEdit.isAbandoned(configuration, predecessorId, successorId)) {
         return isAbandonment;
       }
@@ -173,7 +176,7 @@ final class LayoutCalls {
     HandoverAnnouncement announcement =
         new HandoverAnnouncement(
             layouts.current().id().toString(), String.valueOf(layouts.findSuccessorId()));
-    Configuration configuration = client.readConfiguration().toConfiguration();
+    Configuration configuration = client.readConfigurationWithoutCells().toConfiguration();
     if (LayoutEdit.findHandover(configuration, announcement.predecessorId()) != null
         || LayoutEdit.isAbandoned(
             configuration, announcement.predecessorId(), announcement.successorId())) {

@@ -245,7 +245,7 @@ final class Archiver {
   }
 
   private void commitEdit(long after, ArchivePlanner planner) throws IOException {
-    Configuration configuration = client.readConfiguration().toConfiguration();
+    Configuration configuration = client.readConfigurationWithoutCells().toConfiguration();
     Plan change =
         new ConfigurationChange(configuration.getVersion(), planner.createEdit())
             .toPlan(operator, Archive.CHANGE_REFERENCE);

@@ -133,7 +133,7 @@ final class RunningCluster implements History {
 
   private StoreBase readArchive() {
     return StoreBase.of(
-        client.readConfiguration().toConfiguration().truncateAt(through).getArchive());
+        client.readConfigurationWithoutCells().toConfiguration().truncateAt(through).getArchive());
   }
 
   private StoreBase readEnd(BackupFile file) throws IOException {

@@ -24,7 +24,8 @@ final class ArchiveInquiry {
       SkywayClient client, BackupChain archive, PlanFilter.InArea area, boolean isHeldOnly)
       throws IOException {
     List<ListedPlan> retained = client.listRetainedAreaHistory(area.cells(), area.window());
-    ArchivedRange archived = client.readConfiguration().toConfiguration().getArchive().range();
+    ArchivedRange archived =
+        client.readConfigurationWithoutCells().toConfiguration().getArchive().range();
     archive.requireReach(archived.through());
     Airspace airspace = client.getAirspace();
     // A plan that was kept is in several sources, of which the last knows its replacement best.

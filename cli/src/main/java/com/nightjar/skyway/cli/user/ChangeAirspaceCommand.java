@@ -1,6 +1,7 @@
 package com.nightjar.skyway.cli.user;
 
 import com.nightjar.skyway.api.AirspaceJson;
+import com.nightjar.skyway.api.ConfigurationAnswer;
 import com.nightjar.skyway.api.RecoveryAnswer;
 import com.nightjar.skyway.cli.UsageException;
 import com.nightjar.skyway.client.SkywayClient;
@@ -9,6 +10,8 @@ import com.nightjar.skyway.model.AirspaceConfig;
 import com.nightjar.skyway.model.AirspaceRules;
 import com.nightjar.skyway.model.CapacityDifference;
 import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.Configuration;
+import com.nightjar.skyway.model.ConfigurationEdit;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.RuleEdit;
 import java.io.IOException;
@@ -113,7 +116,8 @@ final class ChangeAirspaceCommand implements Callable<Integer> {
             RuleEdit next = edit.withStart(start);
 
             if (target != null) {
-              AirspaceRules rules = new AirspaceRules(airspace, configuration.listVersions());
+              AirspaceRules rules =
+                  new AirspaceRules(airspace, readVersions(client, 0, configuration.getVersion()));
               Instant time = Objects.requireNonNullElse(start, clocks.serviceTime());
               next =
                   CapacityDifference.addDifference(
@@ -121,7 +125,7 @@ final class ChangeAirspaceCommand implements Callable<Integer> {
             }
             boolean isApplied =
                 next.withStart(null).equals(RuleEdit.EMPTY)
-                    || (configuration.findLatest(RuleEdit.class) instanceof RuleEdit latest
+                    || (readLatestRuleEdit(client, configuration) instanceof RuleEdit latest
                         && raiseStart(next, slotStart).equals(raiseStart(latest, slotStart)));
             return isApplied ? null : next;
           };
@@ -148,6 +152,28 @@ final class ChangeAirspaceCommand implements Callable<Integer> {
       }
       return change.printReport(report);
     }
+  }
+
+  private static @Nullable ConfigurationEdit readLatestRuleEdit(
+      SkywayClient client, Configuration configuration) {
+    return configuration.listVersions().reversed().stream()
+        .filter(version -> version.edit() instanceof RuleEdit)
+        .findFirst()
+        .flatMap(version ->
+            readVersions(client, version.number() - 1, version.number()).stream().findFirst())
+        .map(Configuration.Version::edit)
+        .orElse(null);
+  }
+
+  /**
+   * Returns the versions above {@code afterVersion} through {@code lastVersion}, with their cells.
+   */
+  private static List<Configuration.Version> readVersions(
+      SkywayClient client, long afterVersion, long lastVersion) {
+    return client.readConfiguration(afterVersion).history().stream()
+        .filter(entry -> entry.version() <= lastVersion)
+        .map(ConfigurationAnswer.Entry::toVersion)
+        .toList();
   }
 
   private static RecoveryAnswer readClocks(SkywayClient client) {

@@ -39,7 +39,9 @@ public final class ChangeOptions {
   private static final long ADOPTION_TIMEOUT_MILLIS = 3000;
   private static final long POLL_INTERVAL_MILLIS = 50;
 
-  /** Derives an edit from the present configuration. */
+  /**
+   * Derives an edit from the present configuration, whose changes of capacities lack their cells.
+   */
   public interface EditFactory {
     /** Returns null if the configuration is already as requested. */
     @Nullable ConfigurationEdit createEdit(Configuration configuration) throws IOException;
@@ -115,7 +117,7 @@ public final class ChangeOptions {
   public Report submitChange(SkywayClient client, String operator, EditFactory factory)
       throws IOException {
     for (int attemptCount = 1; ; attemptCount++) {
-      Configuration configuration = client.readConfiguration().toConfiguration();
+      Configuration configuration = client.readConfigurationWithoutCells().toConfiguration();
       long version = configuration.getVersion();
       ConfigurationEdit edit = factory.createEdit(configuration);
       if (edit == null) {

@@ -63,7 +63,7 @@ final class OperatorPlansCommand implements Callable<Integer> {
     }
     try (SkywayClient client = connection.openClient()) {
       if (isWithdrawing
-          && client.readConfiguration().operators().stream()
+          && client.readConfigurationWithoutCells().operators().stream()
               .noneMatch(
                   settings -> settings.operator().equals(operator) && settings.suspended())) {
         output.printWarning("the operator is not suspended, so it can file new plans");

@@ -131,7 +131,8 @@ public final class OrderCommand implements Callable<Integer> {
         Long.MAX_VALUE,
         consumer.andThen(markRead));
     // The archive is read last, because plans can be removed during the listing.
-    ArchivedRange archived = client.readConfiguration().toConfiguration().getArchive().range();
+    ArchivedRange archived =
+        client.readConfigurationWithoutCells().toConfiguration().getArchive().range();
     if (!archived.isEmpty()
         && (firstSlot < airspace.getEndSlot(archived.cutoffSeconds())
             || !unreadTargets.isEmpty())) {

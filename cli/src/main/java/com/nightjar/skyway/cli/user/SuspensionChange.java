@@ -3,6 +3,7 @@ package com.nightjar.skyway.cli.user;
 import com.nightjar.skyway.api.ConfigurationAnswer;
 import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.api.SuspensionJson;
+import com.nightjar.skyway.client.ConfigurationPages;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.membership.ProvisionalSuspensions;
 import com.nightjar.skyway.model.Configuration;
@@ -87,7 +88,10 @@ final class SuspensionChange {
     long nowMicros = ChronoUnit.MICROS.between(Instant.EPOCH, client.readServiceTime());
     for (int count = 0; count < MAX_POLL_COUNT; count++) {
       ConfigurationAnswer answer =
-          client.readJson("/v1/configuration?consistency=local", ConfigurationAnswer.class);
+          new ConfigurationPages(
+                  "/v1/configuration?consistency=local",
+                  target -> client.readJson(target, ConfigurationAnswer.class))
+              .readWithoutCells();
       long through = Positions.parsePosition("through", answer.appliedSet().through());
       if (Positions.getMicros(through) >= nowMicros) {
         return answer.toConfiguration();

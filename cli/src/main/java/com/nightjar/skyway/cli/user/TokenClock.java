@@ -3,6 +3,7 @@ package com.nightjar.skyway.cli.user;
 import com.nightjar.skyway.api.ConfigurationAnswer;
 import com.nightjar.skyway.api.RecoveryAnswer;
 import com.nightjar.skyway.client.ClientConfig;
+import com.nightjar.skyway.client.ConfigurationPages;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.OperatorSettings;
@@ -114,9 +115,12 @@ public final class TokenClock {
   /** Without a majority a node can report an earlier generation, which makes the token invalid. */
   private static long readGeneration(SkywayClient client, String operator, long statedGeneration) {
     try {
-      return getGeneration(client.readConfiguration(), operator);
+      return getGeneration(client.readConfigurationWithoutCells(), operator);
     } catch (RequestException _) {
-      ConfigurationAnswer local = client.readJson("/v1/configuration", ConfigurationAnswer.class);
+      ConfigurationAnswer local =
+          new ConfigurationPages(
+                  "/v1/configuration", target -> client.readJson(target, ConfigurationAnswer.class))
+              .readWithoutCells();
       return Math.max(statedGeneration, getGeneration(local, operator));
     }
   }

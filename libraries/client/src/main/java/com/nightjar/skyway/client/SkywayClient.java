@@ -411,9 +411,23 @@ public final class SkywayClient implements AutoCloseable {
 
   /** Reads the configuration. To change it, submit a plan with a change. */
   public ConfigurationAnswer readConfiguration() {
-    return readJson(
+    return readConfiguration(0);
+  }
+
+  /** Reads the configuration with only the changes above {@code afterVersion}. */
+  public ConfigurationAnswer readConfiguration(long afterVersion) {
+    return createConfigurationPages().readAfter(afterVersion);
+  }
+
+  /** Reads the configuration quickly: its changes of capacities lack their cells. */
+  public ConfigurationAnswer readConfigurationWithoutCells() {
+    return createConfigurationPages().readWithoutCells();
+  }
+
+  private ConfigurationPages createConfigurationPages() {
+    return new ConfigurationPages(
         caller.createReadTarget("/v1/configuration", Consistency.LATEST),
-        ConfigurationAnswer.class);
+        target -> readJson(target, ConfigurationAnswer.class));
   }
 
   /** Lists the active plans that the rule change in {@code plan} conflicts with. */

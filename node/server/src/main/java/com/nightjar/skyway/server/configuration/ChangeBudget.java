@@ -35,7 +35,7 @@ final class ChangeBudget {
     }
   }
 
-  private static long countCells(RuleEdit edit) {
+  static long countCells(RuleEdit edit) {
     return edit.defaultCells().size()
         + edit.capacities().stream().mapToLong(entry -> entry.cells().size()).sum();
   }

@@ -83,7 +83,8 @@ public final class ConfigurationService {
   }
 
   /** A caller without further rights sees the rule changes and its own settings. */
-  public CompletableFuture<ConfigurationAnswer> getConfiguration(RequestContext context) {
+  public CompletableFuture<ConfigurationAnswer> getConfiguration(
+      RequestContext context, HistorySelection selection) {
     Caller caller = context.caller();
     return awaitRequest(context)
         .thenApplyAsync(
@@ -97,11 +98,11 @@ public final class ConfigurationService {
                               || settings.operator().equals(caller.operator()))
                       .toList(),
                   getRules().listRetiredCorridors(getCurrentSlot(), through + 1),
-                  configuration.listVersions().stream()
-                      .filter(version ->
-                          caller.mayReadConfiguration() || version.edit() instanceof RuleEdit)
-                      .map(ConfigurationAnswer.Entry::of)
-                      .toList(),
+                  selection.selectEntries(
+                      configuration.listVersions().stream()
+                          .filter(version ->
+                              caller.mayReadConfiguration() || version.edit() instanceof RuleEdit)
+                          .toList()),
                   AppliedSet.of(through));
             },
             workers);

@@ -25,6 +25,7 @@ import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.replica.NodeStatus;
 import com.nightjar.skyway.server.closure.ZoneSyncRequest;
 import com.nightjar.skyway.server.configuration.ApiConfig;
+import com.nightjar.skyway.server.configuration.HistorySelection;
 import com.nightjar.skyway.server.filing.PlanService;
 import com.nightjar.skyway.server.flight.AmendCall;
 import com.nightjar.skyway.server.flight.FlightBatch;
@@ -140,11 +141,7 @@ final class Endpoints {
       case GET_FEED -> openFeed(request, context);
       case GET_STATE -> returnResponse(services.reads().getState(context));
       case GET_AIRSPACE -> getAirspace(request, context).thenCompose(Endpoints::returnJson);
-      case GET_CONFIGURATION ->
-          services
-              .configurations()
-              .getConfiguration(context)
-              .thenApplyAsync(Endpoints::createSuccess, services.workers());
+      case GET_CONFIGURATION -> getConfiguration(request, context);
       case LIST_VIOLATIONS ->
           services
               .configurations()
@@ -174,6 +171,19 @@ final class Endpoints {
       case GET_LIVENESS -> getLiveness();
       case GET_METRICS -> CompletableFuture.supplyAsync(this::scrapeMetrics, services.workers());
     };
+  }
+
+  private CompletableFuture<Response> getConfiguration(Request request, RequestContext context) {
+    HistorySelection selection =
+        new HistorySelection(
+            request.getParameter("after_version") == null
+                ? null
+                : request.getLongParameter("after_version", 0),
+            request.getChoiceParameter("cells", List.of("false")) == null);
+    return services
+        .configurations()
+        .getConfiguration(context, selection)
+        .thenApplyAsync(Endpoints::createSuccess, services.workers());
   }
 
   /** A node that cannot continue exits by itself, so any answer shows that it needs no restart. */

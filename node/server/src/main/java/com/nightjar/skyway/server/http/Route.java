@@ -55,7 +55,7 @@ enum Route {
   GET_FEED("GET", "/v1/feed", "after", "consistency"),
   GET_STATE("GET", "/v1/state", "consistency"),
   GET_AIRSPACE("GET", "/v1/airspace", "version", "time", "consistency"),
-  GET_CONFIGURATION("GET", "/v1/configuration", "consistency"),
+  GET_CONFIGURATION("GET", "/v1/configuration", "consistency", "after_version", "cells"),
   LIST_VIOLATIONS("POST", "/v1/configuration/violations", "consistency"),
   GET_ROUTING("POST", "/v1/routing"),
   GET_CLUSTER("GET", "/v1/cluster"),

@@ -23,6 +23,6 @@ Two independent testers (models) of the operator's tools found these.
 The last fix of the table would have added a bug, found by reading: a node with outdated addresses and a current `layout.json` would have forgotten a peer's earlier move at its next start.
 So a move now also holds in the next generation, if the node stays.
 
-**Tests.** `test_layout_maintenance.py`, whose tests of these cases fail with release 0.4.0, and `LayoutStateMachineTest.moveHoldsInNextLayoutOnlyForNodeThatStays`.
+**Tests.** `test_layout_maintenance.py` and `LayoutStateMachineTest.moveHoldsInNextLayoutOnlyForNodeThatStays`. They were not run without the fixes. The testers' three scripts show the bugs on release 0.4.0, and pass now; the 401 had no script.
 
 **Cost.** A command waits for another's edit: seconds, or the timeouts of a key rotation. The lock covers neither a second copy of the directory nor a command of 0.4.0.

@@ -28,7 +28,7 @@ majority of every new group, and `FounderSelector` decides who may start a group
 | those of a region without a running node | my first rule. By reading, it would have replaced a lost node without waiting for its replacement |
 | **those of a region whose remaining nodes are down** | chosen |
 
-**Tests.** `NodeAvailabilityTest`, and the first two of `test_layout_maintenance.py`. Both fail with release 0.4.0, where the tester's scripts show the bugs too.
+**Tests.** `NodeAvailabilityTest`, and the first two of `test_layout_maintenance.py`. They were not run without the fix; the tester's scripts show both bugs on release 0.4.0, and pass now.
 
 **Cost.** A cut-off node delays the command by 10 s. An absent new node is not marked as [unused](../docs/protocol.md#unused-disks), so until it has joined it counts as a lost disk: with three regions,
 the loss of another disk of its group then needs a salvage, not only an attestation. The command still waits for a new node of an added or working region that has never joined; abort, and omit or replace it.

@@ -8,4 +8,4 @@ Since the script deletes partial files, the second run could also have deleted t
 
 Fix: the script waits for a `flock` on the backup directory, before it reads the time or lists a file.
 
-Test: `test_backup_script_waits_for_a_run_that_has_the_directory`.
+Test: `test_backup_script_waits_for_a_run_that_has_the_directory`. The tester's script shows the bug on release 0.4.0, and passes now.

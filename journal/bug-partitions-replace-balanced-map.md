@@ -7,6 +7,6 @@ An independent tester (a model) found it; see [measured-load.md](measured-load.m
 
 Fix: with an unchanged shard count and no sample, the command refuses unless the present map is a default one, as it does for `--rebalance`.
 
-Test: `test_new_partitions_without_sampled_traffic_do_not_replace_a_balanced_map`.
+Test: `test_new_partitions_without_sampled_traffic_do_not_replace_a_balanced_map`. It was not run without the fix.
 
 Open: a stopped node's earlier traffic is missing from the sample, because only that node has it. A refusal would break the promise that a minority may be down. The command prints how many nodes it has sampled.

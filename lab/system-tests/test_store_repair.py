@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from cluster_harness import Cluster, Json, poll_until, wait_until
+from cluster_harness import Cluster, Json, create_flight, get_slot_start, poll_until, wait_until
 from cluster_harness.scenarios import create_indexed_flight, create_small_cluster
 
 PLAN_COUNT = 120
@@ -184,3 +184,27 @@ def test_node_returns_after_damage_to_any_file() -> None:
             read_plans_with_one_restart(cluster, name, history)
             assert all(process.poll() is None for process in cluster.processes.values())
         check_plans(cluster, history)
+
+
+@pytest.mark.slow
+def test_node_that_missed_a_layout_change_returns_with_a_damaged_block():
+    with Cluster(init_options=["--partitions=1"]) as cluster:
+        name = cluster.names[-1]
+        plan_id = cluster.submit_plan(create_flight("flight", get_slot_start(3600)), node=name)["id"]
+        cluster.read_plan(plan_id, node=name)
+        time.sleep(1)
+        cluster.terminate_nodes(name)
+        cluster.run_command("layout", "change", "--partitions=2")
+        blocks_file = cluster.get_data_directory(name) / "state/store/plans.blocks"
+        content = bytearray(blocks_file.read_bytes())
+        content[-20] ^= 1
+        blocks_file.write_bytes(content)
+
+        # A supervisor restarts a node that exits.
+        for _ in range(2):
+            cluster.launch_nodes(name)
+            if cluster.poll_until_healthy(name, timeout_seconds=90):
+                break
+            assert cluster.processes[name].poll() is not None
+
+        assert cluster.read_plan(plan_id, node=name)["active"]

@@ -84,6 +84,10 @@ final class StoreRepair {
         (document, isSender) -> {
           try {
             Request request = ResponseJson.parseResponse(document, Request.class);
+            // A peer without the layout is not silent, and must count as lacking the plans.
+            if (request.range().equals(PeerPlanFetcher.PROBE)) {
+              return CompletableFuture.completedFuture(new byte[] {0});
+            }
             StoreRepair repair = findRepair.apply(request.layoutId());
             if (!repair.layout.id().equals(request.layoutId())
                 || !repair.layout.hasNode(request.nodeName())

@@ -10,6 +10,7 @@ The two `recovery-model-*.patch` files are separate changes to the C++ model of 
 | area | entry | question |
 |---|---|---|
 | Latency and load | [rush-tuning](rush-tuning.md) | What limited twelve nodes at peak traffic? |
+| | [time-table](time-table.md) | Where does the rush's time go on twelve small machines, and what fails first? |
 | | [commit-path](commit-path.md) | Where do the milliseconds above the floor go? |
 | | [cost-of-fixes](cost-of-fixes.md) | What did the bug fixes of 0.3.0 cost the rush? |
 | | [zone-priority](zone-priority.md) | How does a backlog stay out of local verdicts? |
@@ -114,6 +115,8 @@ The two `recovery-model-*.patch` files are separate changes to the C++ model of 
 | | [final-clearances](final-clearances.md) | Why can no withdrawal follow a clearance? |
 | | [repeated-closures](repeated-closures.md) | How does a repeated closure leave one freeze, without local files? |
 | | [api-authorization](api-authorization.md) | What may an operator see of others? |
+| | [feed-event-state](feed-event-state.md) | From which state and time are a feed's events computed? |
+| | [client-fault-sweep](client-fault-sweep.md) | What does each writing call report under each fault? |
 | | [client-retries](client-retries.md) | When is resending safe? |
 | | [client-multiplexing](client-multiplexing.md) | How does the client avoid multiplying connections and retries? |
 | | [client-failover](client-failover.md) | How does the Java client leave a failed region? |

@@ -20,3 +20,10 @@ The first fix of 1 counted a moved zone that an earlier, defective run had alrea
 showed the bugs, and pass now. Report 2 has only its script, because it needs an activation to end in real time.
 
 **Cost.** A changed zone without permits is now compared with each changed zone that has some.
+
+**The tester's leads,** none of which was followed up. The first was seen once, and the others were read.
+
+- A permit for only one of two activations passes to the next, if both have ended.
+- A sync that changes nothing files nothing, so a held older sync can cancel a zone that the later one confirmed, within its deadline.
+- An ended zone loses its permits and `binds_emergencies` without a warning once another zone has its row number, and perhaps once its closure is archived.
+- `wasAddedBeside` may give a permit to a `#2 NAME` with the same outline that 0.4.0 added after the grant.

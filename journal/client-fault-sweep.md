@@ -17,3 +17,8 @@ The commands stand for the Java client. They reach each of its writes but the si
 
 **What it showed.** If `close-area` cannot list the flights after its verdict, it exits with 1, and says that the area is frozen. That stays, because the
 flights' operators are still to be told; the test requires that message.
+
+## Open leads
+
+These were not reproduced as wrong outcomes. The Java client gives up an attempt after 10 s, so a page that a slow link cannot carry in that time needs a longer `attemptTimeout`. It has one retry budget for all shards,
+so an outage can delay other calls' failover. `typescript-fetch` truncates times to milliseconds, so a plan with finer times that it reads and resends is another plan.

@@ -32,3 +32,8 @@ While positions lag, a closure whose window starts in the past also names the fl
 
 The engine answers at an exact position for a few seconds, so a live feed asks it as before. A position that is 2 s below the page's is read from the stores, without asking the engine.
 That scan omits archived plans, which ended before any position at which a feed may start. Early events still skip a closure that is known to be lifted, because the lifting is never sent early.
+
+## Sweep
+
+[The patch](feed-sweep.patch) adds a system test that resumes feeds through HTTP, gRPC, Java and Python, and compares them with a model. It passed once, with one seed, in 270 s on three shared cores.
+An earlier run failed because a Python client with one endpoint could not reopen its feed (`ReadTimeout`). That is unexplained, and the test then got three endpoints, so it is not in the test suite yet.

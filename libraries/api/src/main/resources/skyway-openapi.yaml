@@ -1490,7 +1490,7 @@ components:
         position: {type: string}
         plan: {$ref: "#/components/schemas/ListedPlan"}
         replaced: {$ref: "#/components/schemas/Ids", description: "The caller's plans that the plan withdrew."}
-        covered: {$ref: "#/components/schemas/Ids", description: "The caller's active flights that have yet to pass through the plan's closures."}
+        covered: {$ref: "#/components/schemas/Ids", description: "The caller's flights that were active at the plan's position and had yet to pass through its closures."}
         reopened: {$ref: "#/components/schemas/Ids", description: "The closures that the plan lifted from the caller's flights, if any."}
         cursor: {type: string, description: "The event's id, if that is not its position."}
     Airspace:

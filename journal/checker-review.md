@@ -26,3 +26,23 @@ A reviewer (a model) who wrote none of them read these changes between fd3020e6 
 | `check.py`, `check_changes.py`, `amendments.py`, until 9ec29fed, read by a second reviewer | A 503 for a flight that ends while it is sent; a 403 during a provisional suspension and 12 s after its end; a 400 for a diversion that arrives after the take-off | Each permits one more refusal, only in an interval that the record proves. None permits an admission. The 403 has a planted error. |
 
 `test_load_spreading.py` once failed because it read the steering header just after the first plan had moved to another region, and found none. Nothing orders the two, so it now waits for both within the same 60 s. Its assertions on the header are unchanged. A second reviewer found it as strict, and suspects a failover; either version can pass without a handoff.
+
+## Changes for 0.5.0
+
+A reviewer (a model) who wrote none of them read every test, checker and harness that lost lines between 0bcf13ce and 69b2e16a, and ran nothing. Three are slightly weaker, and not repaired.
+
+| file | change | judgement |
+|---|---|---|
+| the verifier's `ListingReader` | It follows `next_after`, and skips plans at or below its range's start. | The cursor follows [a fix](bug-listing-resumes-past-lost-plans.md). **Weaker:** it also skips them without a lost range, so a node that lists a plan at or below `after` at a range's start no longer causes a duplicate. |
+| `ZoneImportTest` | It no longer expects the refusal of two height references. | Right [for closures](bug-sync-judges-files-separately.md), which `ZoneImporterTest` covers. **Weaker:** `LayerConverter.requireOneReference` remains, and no test expects its message. |
+| `ZoneSyncClusterTest` | The zones of the interrupted sync now also grow. | **Narrower:** its assertions are unchanged, but it no longer interrupts an exchange or a renaming of unchanged outlines. The concurrent runs keep those cases. |
+| `SalvageTest` | A bare position above the cut gets `history_lost`. | Changed with [the fix](bug-listing-resumes-past-lost-plans.md). The same page is still required through `next_after`. |
+| `RepeatedClosureClusterTest` | A closure inside a longer equal one is no longer separate. | Changed with [the fix](bug-repeated-closure-leaves-second-freeze.md), and in the changelog. Four new rows require one freeze. |
+| `AirborneFlightTest` | A declaration's hour counts back from now. | Changed with [the fix](bug-stray-over-passed-route.md). The limit is tested on both sides, and the exit also for emergencies. |
+| `ProposalRetryTest` | The hold of 2 s applies only to added keys, and one test accepts `OUTCOME_UNKNOWN`. | Changed with [the fix](bug-revoked-key-files-plans-under-slow-disks.md). A revocation holds plans for 22 s. |
+| `RestoredStartTest` | A restarted node defers a lost session. | Stricter. The old test [asserted the bug](bug-founder-crash-hides-loss.md). |
+| `UserCommandsTest`, `SerialReplica` | A replay names the flights at the closure's position. | Changed with [the fix](bug-resumed-feed-omits-reopening.md). The withdrawal is still required, by a second `watch`. |
+| `amendments.py` | Every leg has a deadline, and a stop is a gap of one slot's length. | Follows [the fix](bug-late-shift-frees-later-leg.md). Stricter for admissions; it permits the matching refusal. |
+| `test_rolling_upgrade.py`, `releases.py`, `.ci/run`, `.ci/build-previous-version` | The earlier build is the real release. The checks of `aircraft_id` moved to an upgrade from 0.3.0. | Stricter. |
+| `RandomSalvageTest`, `SalvageInputTest`, `test_disk_faults.py`, `ConsoleMessageTest`, `PartitionHealthTest` | more cases and assertions | Stricter. |
+| all others | versions, signatures, comments, added tests, and moved or extended fixtures | Equal. |

@@ -79,4 +79,4 @@ These rules and values of release 0.4.0 are too detailed for the [manual](../REA
 
 1. Add a constant to `ClusterVersion`, with its rule version, its highest cover version and a function that names its new plan fields. Those get 400 until finalization. Defaults never change, and nor do ids or message tags.
 2. Mark new bytes by a version, flag or tag, and keep reading the old ones. Write them only from that version on: the API has it from `LayoutService`, and a transport from `PeerListener.getVersions`.
-3. Run `lab/system-tests/test_rolling_upgrade.py`. Its earlier build is this tree without the constant, unless `PREVIOUS_SKYWAY` names a launcher.
+3. Run `lab/system-tests/test_rolling_upgrade.py`. Its earlier build is this tree without the constant, unless `PREVIOUS_SKYWAY` names a launcher. Since 0.5.0 it is a build of the last release in `.ci/releases`, with that release's own decoder.

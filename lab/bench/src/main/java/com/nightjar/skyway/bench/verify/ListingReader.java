@@ -71,7 +71,8 @@ final class ListingReader {
   private List<DecidedPlan> readRange(int rangeIndex, long after, long end) {
     List<DecidedPlan> plans = new ArrayList<>();
     try (SkywayClient client = connectClient(rangeIndex)) {
-      String cursor = Positions.formatPosition(client.getCluster().findListingStart(after));
+      long start = client.getCluster().findListingStart(after);
+      String cursor = Positions.formatPosition(start);
       // A first page of one plan keeps an empty range cheap.
       for (int limit = 1; cursor != null; limit = PAGE_SIZE) {
         ListingAnswer page = client.listHistory(cursor, limit);
@@ -80,7 +81,8 @@ final class ListingReader {
           if (position > end) {
             return plans;
           }
-          if (position > after) {
+          // A plan at or below the cursor is the node's error, which the checks must see.
+          if (position > after || position <= start) {
             plans.add(listed.toDecidedPlan(cluster.airspace()));
             long count = planCount.incrementAndGet();
             if (count % PROGRESS_INTERVAL_COUNT == 0) {

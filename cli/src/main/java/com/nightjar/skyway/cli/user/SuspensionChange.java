@@ -18,13 +18,14 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** Suspends or resumes an operator in the configuration, or provisionally while a shard is down. */
 final class SuspensionChange {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
-  private static final int MAX_POLL_COUNT = 20;
+  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(5);
 
   private final SkywayClient client;
   private final ChangeOptions change;
@@ -86,19 +87,35 @@ final class SuspensionChange {
    */
   private @Nullable Configuration findCurrentConfiguration() {
     long nowMicros = ChronoUnit.MICROS.between(Instant.EPOCH, client.readServiceTime());
-    for (int count = 0; count < MAX_POLL_COUNT; count++) {
-      ConfigurationAnswer answer =
-          new ConfigurationPages(
-                  "/v1/configuration?consistency=local",
-                  target -> client.readJson(target, ConfigurationAnswer.class))
-              .readWithoutCells();
-      long through = Positions.parsePosition("through", answer.appliedSet().through());
-      if (Positions.getMicros(through) >= nowMicros) {
-        return answer.toConfiguration();
-      }
-      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+    CompletableFuture<@Nullable Configuration> result = new CompletableFuture<>();
+    for (Topology.Node node : listNodes()) {
+      Thread.startVirtualThread(() -> pollConfiguration(node, nowMicros, result));
     }
-    return null;
+    return result.completeOnTimeout(null, POLL_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).join();
+  }
+
+  private void pollConfiguration(
+      Topology.Node node, long minMicros, CompletableFuture<@Nullable Configuration> result) {
+    try {
+      while (!result.isDone()) {
+        ConfigurationAnswer answer = readLocalConfiguration(client, node);
+        long through = Positions.parsePosition("through", answer.appliedSet().through());
+        if (Positions.getMicros(through) >= minMicros) {
+          result.complete(answer.toConfiguration());
+        }
+        LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+      }
+    } catch (RequestException _) {
+      // Any other node suffices.
+    }
+  }
+
+  /** Returns what {@code node} knows, without the cells of capacity changes. */
+  static ConfigurationAnswer readLocalConfiguration(SkywayClient client, Topology.Node node) {
+    return new ConfigurationPages(
+            "/v1/configuration?consistency=local",
+            target -> client.callNode(node, target, null, ConfigurationAnswer.class))
+        .readWithoutCells();
   }
 
   private int suspendProvisionally() {

@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -112,7 +113,7 @@ public final class TokenClock {
     }
   }
 
-  /** Without a majority a node can report an earlier generation, which makes the token invalid. */
+  /** A cut-off node can report an earlier generation, so without a latest read all are asked. */
   private static long readGeneration(SkywayClient client, String operator, long statedGeneration) {
     try {
       return getGeneration(client.readConfigurationWithoutCells(), operator);
@@ -121,7 +122,18 @@ public final class TokenClock {
           new ConfigurationPages(
                   "/v1/configuration", target -> client.readJson(target, ConfigurationAnswer.class))
               .readWithoutCells();
-      return Math.max(statedGeneration, getGeneration(local, operator));
+      List<CompletableFuture<Long>> generations =
+          client.getCluster().topology().nodes().stream()
+              .map(node ->
+                  client
+                      .callAsync(() ->
+                          getGeneration(
+                              SuspensionChange.readLocalConfiguration(client, node), operator))
+                      .exceptionally(_ -> 0L))
+              .toList();
+      return generations.stream()
+          .map(CompletableFuture::join)
+          .reduce(Math.max(statedGeneration, getGeneration(local, operator)), Math::max);
     }
   }
 

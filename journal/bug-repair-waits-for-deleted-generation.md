@@ -14,3 +14,5 @@ An independent tester (a model) found this regression of [the new block repair](
 **Test.** `test_node_that_missed_a_layout_change_returns_with_a_damaged_block`. The tester's script showed the hang.
 
 **Cost.** None.
+
+The first version answered the probe with an empty document, which the query's protocol takes for a prompt. The new test caught that.

@@ -13,3 +13,6 @@ Always exiting with 4 in an outage was rejected: usually no change was stamped, 
 **Test.** `test_resume_succeeds_only_if_no_earlier_suspension_can_apply` fails on 0.4.0.
 
 **Cost.** In that case `resume` waits 5 s plus its timeout.
+
+**Retest.** An independent tester (a model) showed that the first version asked one node, and so exited with 4 if that node's shard was the failed one. It now asks all. By its reading, positions that lead the
+service time would pass the check behind an undecided change, so `through` must now also advance.

@@ -13,3 +13,5 @@ Asking every node for its local value would need no majority, but a connection t
 **Test.** `test_token_follows_a_revocation_that_a_cut_off_node_has_missed` fails on 0.4.0. The tester's script passes.
 
 **Cost.** One round trip, and up to 4 s more while there is no majority (the timeout; not timed).
+
+**Retest.** An independent tester (a model) noted that several cut-off nodes can use up the 4 s beside a serving majority. The fallback now asks every node after all, and takes the highest generation.

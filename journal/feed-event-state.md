@@ -26,6 +26,9 @@ A flight that has already passed through the area is not covered, so the lists n
 | the plan's filing time | equal everywhere, but a shard whose clocks step ahead stamps a wrong one, which would hide flights of the next minutes |
 | **the plan's position** | chosen: equal everywhere, and it does not follow a step of over 5 minutes until `confirm-time` |
 
+An independent tester (a model) broke this: after fast clocks are corrected, positions *lead* for minutes, and feeds omitted a closure over a flight that began in 99 s. 0.4.0 did not.
+The time is now the earlier of the position and the service time (`FeedOutageTest.sendsClosureThatHasEndedByItsPosition`). So a replay after the lead can omit a flight that has ended by then.
+
 While positions lag, a closure whose window starts in the past also names the flights that passed through it during the lag. That errs towards a notice.
 
 ## Where it is read

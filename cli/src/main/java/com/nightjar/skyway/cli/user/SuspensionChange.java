@@ -97,10 +97,13 @@ final class SuspensionChange {
   private void pollConfiguration(
       Topology.Node node, long minMicros, CompletableFuture<@Nullable Configuration> result) {
     try {
+      // Positions can lead the service time, so they must also be seen to advance.
+      long firstThrough = Long.MAX_VALUE;
       while (!result.isDone()) {
         ConfigurationAnswer answer = readLocalConfiguration(client, node);
         long through = Positions.parsePosition("through", answer.appliedSet().through());
-        if (Positions.getMicros(through) >= minMicros) {
+        firstThrough = Math.min(firstThrough, through);
+        if (through > firstThrough && Positions.getMicros(through) >= minMicros) {
           result.complete(answer.toConfiguration());
         }
         LockSupport.parkNanos(POLL_INTERVAL.toNanos());

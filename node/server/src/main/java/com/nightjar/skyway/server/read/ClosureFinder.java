@@ -165,10 +165,14 @@ public final class ClosureFinder {
   /**
    * Restricts the closures of {@code plan} to the time from {@code position} on. That time is equal
    * for every reader, and unlike the filing time does not follow an unconfirmed step of the clocks.
+   * Positions can also lead the service time, which then counts instead.
    */
   private List<Constraint.CellConstraint> listRemainingClosures(DecidedPlan plan, long position) {
     Window future =
-        Window.createOpenEnded(TimeUnit.MICROSECONDS.toNanos(Positions.getMicros(position)));
+        Window.createOpenEnded(
+            Math.min(
+                replica.getTimeNanos(),
+                TimeUnit.MICROSECONDS.toNanos(Positions.getMicros(position))));
     return Closures.listClosures(plan.plan().decodePlan()).stream()
         .filter(closure -> airspace.get().alignWindow(closure.window()).overlapsWindow(future))
         .map(closure -> restrictClosure(closure, future))

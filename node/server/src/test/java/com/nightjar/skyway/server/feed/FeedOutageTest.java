@@ -367,6 +367,15 @@ class FeedOutageTest {
   }
 
   @Test
+  void sendsClosureThatHasEndedByItsPosition() {
+    replica.advancePositions(3000);
+    saveFreeze("faa");
+    withdrawFlight();
+
+    assertThat(replayEvents(Scope.PLANS, 2).getLast().covered()).containsExactly(flight);
+  }
+
+  @Test
   void namesNoFlightToScopeConstraints() {
     PlanId other = savePlan("acme", "\"reservations\": [{\"layers\": [2], " + formatArea() + "}]");
     PlanId first = saveFreeze("acme");

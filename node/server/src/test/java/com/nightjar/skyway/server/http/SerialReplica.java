@@ -190,7 +190,7 @@ public final class SerialReplica implements ReplicaService, AutoCloseable {
         () -> applySubmission(submission));
   }
 
-  void advancePositions(long seconds) {
+  public void advancePositions(long seconds) {
     thread.execute(
         () -> through += Positions.createPosition(TimeUnit.SECONDS.toMicros(seconds), 0));
   }

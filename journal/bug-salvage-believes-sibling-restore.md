@@ -1,0 +1,12 @@
+# A salvage believes the backup of a drill that ran before the cluster's first start
+
+Reports: v5 salvage 4
+Status: open
+
+An independent tester (a model) restored one backup twice. The drill ran first, admitted a flight and was backed up. Production then started, admitted a rival and lost a shard.
+A salvage that got both clusters' backups took the drill's flight as admitted, and the resend of production's flight was excluded.
+
+**Cause.** [The fix for a predecessor's backups](salvage-sources.md) tells two restores of one backup apart by the end of their lost ranges. `BackupInputs.isSameRestore` accepts any end between this cluster's restore and 60 s after its first start.
+`OriginSource` declares only the positions up to the restore empty, so the drill's plans contradict nothing.
+
+**Not built.** A backup's header could name the id of the cluster that wrote it. Backups of 0.4.0 would still need the comparison, with the positions up to the first start declared empty.

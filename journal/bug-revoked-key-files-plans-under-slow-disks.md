@@ -17,4 +17,6 @@ A key set only adds if it has the text of every key of the last replicated one. 
 
 **Test.** `ProposalRetryTest.waitsForUndecidedRevocationOfKeysAsLongAsSlowDisksCanTake`. The tester's script shows the bug on 0.4.0, and passes now. The earlier test of the 2 s hold used a first key set; it now commits one, and then adds a key.
 
+A second run of the script, beside other clusters, reported the bug. In it the command had timed out in a read, with exit code 1, before it filed the revocation, so the script measured from the preceding addition of a key.
+
 **Cost.** While such a change is undecided, all new plans wait, and get 503 after 5 s. That lasts one round trip normally, a few syncs under slow disks, and 22 s if a shard fails between the change's stamp and its commit.

@@ -51,7 +51,7 @@ def test_backup_script_keeps_restorable_chains_and_reports_only_successes() -> N
 def test_backup_script_starts_a_new_chain_and_still_keeps_four_weeks() -> None:
     with Cluster(region_count=1, is_secure=True) as cluster:
         backups = cluster.directory / "backups"
-        old_names = ["2020-W01", "2020-W01-20200102T000000Z", "2020-W02", "2020-W03", "2020-W04"]
+        old_names = ["2020-W01", "2020-W01-20200102T000000Z", "2020-W01-keep", "2020-W02", "2020-W03", "2020-W04"]
         for name in old_names:
             (backups / name).mkdir(parents=True)
             (backups / name / "old.backup").touch()

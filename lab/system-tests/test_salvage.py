@@ -178,3 +178,34 @@ def test_adopted_stores_equal_those_of_a_full_restore():
         cluster.submit_plan(create_flight("after", get_slot_start(7200), cells=cells))
         time.sleep(5)
         assert all(cluster.read_metrics(name)["skyway_differing_nodes"] == 0 for name in cluster.names)
+
+
+def test_salvage_ignores_a_drill_that_ran_before_the_first_start():
+    with Cluster(region_count=1, shard_count=2) as cluster:
+        cells = cluster.group_cells_by_shard()[1][:1]
+        original_id = cluster.submit_plan(create_flight("original", get_slot_start(3600), cells=cells))["id"]
+        (cluster.directory / "backups").mkdir()
+        cluster.run_command("backup", "--output=backups/original")
+        cluster.terminate_nodes()
+        for label in ("production", "drill"):
+            cluster.run_command("restore", "--backup=backups/original", *cluster.list_successor_options(label))
+        cluster.use_successor("drill")
+        cluster.start_nodes()
+        drill_id = cluster.submit_plan(create_flight("drill", get_slot_start(7200), cells=cells))["id"]
+        cluster.run_command("backup", "--output=backups/drill")
+        cluster.terminate_nodes()
+        cluster.use_successor("production")
+        cluster.start_nodes()
+        cluster.submit_plan(create_flight("real", get_slot_start(7200), cells=cells))
+        cluster.terminate_nodes()
+        cluster.erase_disk("region0-1")
+
+        options = [f"--data-root={cluster.data_root}", "--lost=region0-1", "--backup=backups", "--output=salvaged"]
+        cluster.run_command("salvage", *options)
+        cluster.run_command("restore", "--backup=salvaged", *cluster.list_successor_options("restored"))
+        cluster.use_successor("restored")
+        cluster.start_nodes()
+
+        plan_ids = [plan["id"] for plan in cluster.require_answer("/v1/plans?consistency=latest")["plans"]]
+        assert original_id in plan_ids
+        assert drill_id not in plan_ids

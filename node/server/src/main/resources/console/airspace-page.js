@@ -279,6 +279,10 @@ export class AirspacePage {
   }
 
   #saveUrl() {
+    // A link changes the fragment before `hashchange` ends this page, and a refresh can come between.
+    if (!/^(#\/?(airspace)?(\?|$)|$)/.test(location.hash)) {
+      return;
+    }
     const { center, zoom } = this.#view.getView();
     const parameters = { center: formatCoordinates(center), zoom, ...this.#getSelection() };
     history.replaceState(history.state, "", formatPageUrl("airspace", parameters));

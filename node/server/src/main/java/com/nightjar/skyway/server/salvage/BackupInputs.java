@@ -32,11 +32,16 @@ final class BackupInputs {
   private static final long START_POSITION_TOLERANCE = Positions.createPosition(60_000_000, 0);
 
   /** What one pass over a file has found. */
-  private static final class Scan implements History.Visitor {
+  private final class Scan implements History.Visitor {
     long lastPlanPosition = Positions.ORIGIN;
 
     /** The position before the last consecutive plans that a salvage has filed. */
     long lastUnfiledPosition = Long.MAX_VALUE;
+
+    /**
+     * Whether a plan lies between this cluster's restore and its first start, where it has none.
+     */
+    boolean hasPlanBeforeStart;
 
     /** Null if the file is damaged after {@link #lastPlanPosition}. */
     @Nullable StateSummary summary;
@@ -50,6 +55,8 @@ final class BackupInputs {
         lastUnfiledPosition = frontier;
       }
       lastPlanPosition = plan.position();
+      hasPlanBeforeStart |=
+          plan.position() > cluster.getOrigin().position() && plan.position() < startPosition;
     }
   }
 
@@ -165,7 +172,8 @@ final class BackupInputs {
     }
     return lineage.lostRanges().stream()
         .filter(range::hasSameBackup)
-        .mapToLong(other -> isSameRestore(other, range) ? Long.MAX_VALUE : range.keptThrough())
+        .mapToLong(
+            other -> isSameRestore(other, range, scan) ? Long.MAX_VALUE : range.keptThrough())
         .max()
         .orElse(isRestoredSalvage(file, scan, range) ? range.keptThrough() : range.after());
   }
@@ -174,12 +182,13 @@ final class BackupInputs {
    * Two restores of one backup differ only in their ranges' end. Only the cluster's own range still
    * grows.
    */
-  private boolean isSameRestore(LostRange fileRange, LostRange ownRange) {
+  private boolean isSameRestore(LostRange fileRange, LostRange ownRange, Scan scan) {
     ClusterOrigin origin = cluster.getOrigin();
     if (ownRange.before() != origin.position()) {
       return origin.lostRanges().contains(fileRange);
     }
     return fileRange.before() >= ownRange.before()
+        && !scan.hasPlanBeforeStart
         && (startPosition == Positions.ORIGIN
             || fileRange.before() <= startPosition + START_POSITION_TOLERANCE);
   }

@@ -15,3 +15,15 @@ Independent testers (models) reproduced these on real processes, except L2, whic
 | public 5 | `cluster attest` refuses behind a TCP proxy | `ProcessProbe` takes 2 s of silence for a process |
 | public 10 | Blocked UDP is under-reported | An idle second connection never stalls |
 | public 11 | A wildcard listener replies from the wrong address | `UdpSocket` sets no source address |
+
+## Leads on the fixes of 0.5.0
+
+Independent testers (models) read these, and nobody has run them. [The zones](bug-zone-matching-regressions.md) and [the clients](client-fault-sweep.md) have their own.
+
+- `SetAsideBlocks` takes a sparse file's length for its size, so after an archive it may free blocks although both stores fit.
+- A block repair may wait for ever for peers that moved while the node was down.
+- After a rollback, `salvage` may report healthy recycled logs as unknown content.
+- A failed `--adopt` leaves placeholders of lost changes, which `StoreSource.isFromAdoption` does not filter.
+- An archive writes its stubs before it frees space, and `reshard` drops provisional suspensions.
+- Under log writes of 3 s, `config token-keys` once timed out in a read between its steps. That was seen, not read.
+- No test expects the refusal of a flight with two height references, and the periodic tasks of `ApiServices` and `UsageService` can stop silently.

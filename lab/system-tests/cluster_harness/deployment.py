@@ -241,6 +241,9 @@ class Deployment:
     def signal_nodes(self, signal_number: int, *names: str) -> None:
         for name in names or self.processes:
             self.processes[name].send_signal(signal_number)
+        if signal_number == signal.SIGSTOP:
+            for name in names or self.processes:
+                self.processes[name].wait_until_stopped()
 
     def kill_nodes(self, *names: str) -> None:
         self._stop_nodes(signal.SIGKILL, names)

@@ -49,6 +49,18 @@ class Process(subprocess.Popen[bytes]):
     def read_output(self) -> str:
         return self.read_result().output
 
+    def wait_until_stopped(self) -> None:
+        """On a busy machine, threads run on for a while after SIGSTOP has been sent."""
+
+        def is_stopped() -> bool:
+            try:
+                files = Path(f"/proc/{self.pid}/task").glob("*/stat")
+                return all(file.read_text().rpartition(") ")[2][0] in "TZ" for file in files)
+            except OSError:
+                return self.poll() is not None
+
+        wait_until(is_stopped, 30, f"{self.command} has stopped", 0.002)
+
     def wait_for_output(self, text: str, timeout_seconds: float = 90) -> None:
         wait_until(lambda: text in self.read_output(), timeout_seconds, f"{self.command} has printed {text!r}", 0.01)
 

@@ -53,3 +53,17 @@ Three regions at 10,000 operations/s decided every plan in one run. A typical se
 
 Single runs of those three regions, on an overloaded machine. At 20 Mbit/s the p99 was 146 ms, against 1,730 for 0.3.0. At 7 Mbit/s for 18 s, which is too little, **the new code was worse**:
 about 3,500 plans a second against 5,000, and a p99 of 31 s against 24. The cause was not examined. Each restart of BBR overshoots a full link, which is one candidate.
+
+## API connections
+
+On a host whose default is BBR, a client's busy connection [stalled for 200 ms about every 10 s](time-table.md#why-the-slowest-were-slowest), in both directions.
+
+| option | assessment |
+|---|---|
+| CUBIC | An unprivileged process may select only Reno and the default, unless the host allows more. |
+| Reno on each accepted socket | One more system call for each connection, after BBR has started on it. |
+| Reno always | It would slow a distant client's backup on the usual hosts, whose default is CUBIC. |
+| **Reno on the listeners if the default is BBR** | Chosen. Connections inherit it. A large read over a link that loses packets no longer has BBR's rate; that was not measured. |
+
+The load generator always selects Reno before it connects. **The Java client keeps the host's default,** because the JDK's `HttpClient` exposes no socket, so the manual tells its users.
+The gain needs separate machines, and was not measured alone. `CongestionControlTest` reads the algorithm of an accepted connection.

@@ -8,15 +8,21 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.unix.RawUnixChannelOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.Future;
+import java.nio.charset.StandardCharsets;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Opens connections to one node's API port, with TLS if the cluster is secure. */
 final class NodeConnector {
   private static final int CONNECT_TIMEOUT_MILLIS = 3000;
+
+  private static final RawUnixChannelOption TCP_CONGESTION =
+      new RawUnixChannelOption(
+          "TCP_CONGESTION", /* level= */ 6, /* optname= */ 13, /* length= */ 4);
 
   private final Bootstrap bootstrap;
   private final String authority;
@@ -30,6 +36,8 @@ final class NodeConnector {
             .channel(EpollSocketChannel.class)
             .remoteAddress(node.host(), node.apiPort())
             .option(ChannelOption.TCP_NODELAY, true)
+            // The host's default may be BBR, whose pauses of 200 ms would count as latency.
+            .option(TCP_CONGESTION, StandardCharsets.US_ASCII.encode("reno"))
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
             .handler(
                 new ChannelInitializer<Channel>() {

@@ -3,6 +3,7 @@ package com.nightjar.skyway.server.grpc;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.server.security.ApiSecurity;
 import com.nightjar.skyway.server.service.ApiServices;
+import com.nightjar.skyway.server.transport.CongestionControl;
 import io.grpc.Server;
 import io.grpc.ServerInterceptors;
 import io.grpc.netty.NettyServerBuilder;
@@ -64,6 +65,7 @@ public final class GrpcServer implements AutoCloseable {
       builder.sslContext(security.createSslContext(ApplicationProtocolNames.HTTP_2));
     }
     try {
+      CongestionControl.createListenerOptions().forEach(builder::withOption);
       server = builder.build().start();
     } catch (IOException | RuntimeException exception) {
       stopAcceptor();

@@ -7,6 +7,7 @@ import com.nightjar.skyway.server.admission.LoadProbe;
 import com.nightjar.skyway.server.configuration.ApiConfig;
 import com.nightjar.skyway.server.grpc.GrpcServer;
 import com.nightjar.skyway.server.service.ApiServices;
+import com.nightjar.skyway.server.transport.CongestionControl;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -178,8 +179,10 @@ public final class ApiServer implements AutoCloseable {
 
   private void bindPorts(PrometheusMeterRegistry registry, Logger logger) throws IOException {
     Topology.Node node = services.config().getNode();
+    ServerBootstrap bootstrap = new ServerBootstrap();
+    CongestionControl.createListenerOptions().forEach(bootstrap::option);
     ChannelFuture binding =
-        new ServerBootstrap()
+        bootstrap
             .group(acceptor, eventLoops)
             .channel(EpollServerSocketChannel.class)
             .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)

@@ -3,14 +3,16 @@ package com.nightjar.skyway.server.transport;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.unix.RawUnixChannelOption;
 import io.netty.channel.unix.Socket;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Locale;
+import java.util.Map;
 
-/** The kernel's TCP congestion control algorithms that connections between regions use. */
+/** The kernel's TCP congestion control algorithms that a node's connections use. */
 public enum CongestionControl {
   /** It does not pace, and every kernel permits it, but its rate collapses under random loss. */
   RENO,
@@ -30,6 +32,26 @@ public enum CongestionControl {
   /** Returns whether the kernel permitted BBR when this process first asked. */
   public static boolean isBbrAvailable() {
     return IS_BBR_AVAILABLE;
+  }
+
+  /**
+   * Returns the socket options of an API listener, which its connections inherit. They replace BBR,
+   * which sends almost nothing for 200 ms in every 10 s, and keep any other default of the host.
+   * See journal/congestion-control.md.
+   */
+  public static Map<ChannelOption<ByteBuffer>, ByteBuffer> createListenerOptions()
+      throws IOException {
+    ByteBuffer defaultName = ByteBuffer.allocate(OPTION.length());
+    Epoll.ensureAvailability();
+    Socket socket = Socket.newSocketStream();
+    try {
+      socket.getRawOpt(OPTION.level(), OPTION.optname(), defaultName);
+    } finally {
+      socket.close();
+    }
+    return new String(defaultName.array(), US_ASCII).startsWith("bbr")
+        ? Map.of(OPTION, RENO.encodeName())
+        : Map.of();
   }
 
   /**

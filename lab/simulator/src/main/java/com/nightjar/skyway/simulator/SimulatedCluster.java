@@ -1,6 +1,7 @@
 package com.nightjar.skyway.simulator;
 
 import com.nightjar.skyway.checker.Violation;
+import com.nightjar.skyway.model.ClusterVersion;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.replica.Generation;
@@ -33,6 +34,7 @@ final class SimulatedCluster {
   private final Set<Long> sentHashes = new HashSet<>();
 
   private SimulatedGeneration generation;
+  private ClusterVersion version = ClusterVersion.LATEST;
   private int rebootPercent = 100;
   private long handoverCount;
   private long skippedMicros;
@@ -60,6 +62,20 @@ final class SimulatedCluster {
         new SimulatedMachine(
             machines.size(), region, () -> rebootRandom.nextInt(100) < rebootPercent));
     return machines.getLast();
+  }
+
+  ClusterVersion getVersion() {
+    return version;
+  }
+
+  /** Sets the active version of the running nodes, and of those that start later. */
+  void setVersion(ClusterVersion newVersion) {
+    version = newVersion;
+    for (SimulatedNode node : getNodes()) {
+      if (node.getProcess() != null) {
+        node.getProcess().getRegistry().publishClusterVersion(newVersion);
+      }
+    }
   }
 
   /** Sets how many of the later starts follow a reboot. The others find their restart record. */

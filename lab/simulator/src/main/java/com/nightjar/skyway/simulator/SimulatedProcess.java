@@ -60,6 +60,7 @@ final class SimulatedProcess implements SequencerEnvironment {
     boolean hasBug =
         bug != PlantedBug.NONE && (bug != PlantedBug.CORRUPT_VERDICT || config.nodeIndex() == 0);
     registry = new StatusRegistry(config, this::getMonotonicMicros, getWallClockMicros());
+    registry.publishClusterVersion(cluster.getVersion());
     selector = new WorkerSelector(config);
     inboxes =
         WorkerInbox.createInboxes(

@@ -1,6 +1,7 @@
 package com.nightjar.skyway.replica.status;
 
 import com.nightjar.skyway.engine.EngineStatistics;
+import com.nightjar.skyway.model.ClusterVersion;
 import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
@@ -78,6 +79,7 @@ public final class StatusRegistry {
   private final AtomicReference<Configuration> configuration =
       new AtomicReference<>(Configuration.INITIAL);
   private final AtomicLong configurationThrough = new AtomicLong(Positions.ORIGIN);
+  private volatile ClusterVersion clusterVersion = ClusterVersion.OLDEST;
   private volatile long apiDelayMicros;
   private volatile long groupDelayMicros;
   private volatile MemoryLevels memoryLevels = new MemoryLevels(List.of());
@@ -256,6 +258,15 @@ public final class StatusRegistry {
   /** Returns the highest version that a partition has decided. */
   public Configuration getConfiguration() {
     return Objects.requireNonNull(configuration.get());
+  }
+
+  public void publishClusterVersion(ClusterVersion version) {
+    clusterVersion = version;
+  }
+
+  /** Returns whether every node reads the messages of {@code version}. */
+  public boolean isVersionActive(ClusterVersion version) {
+    return clusterVersion.compareTo(version) >= 0;
   }
 
   public void publishFreedPosition(int partition, long position) {

@@ -455,6 +455,9 @@ final class LayoutManager {
     runActions(stateMachine.handleTick(observation, isPollDue(observation)));
     for (GenerationRuntime replica : generations.listReplicas()) {
       replica
+          .getRegistry()
+          .publishClusterVersion(ClusterVersion.findNearest(versions.getState().active()));
+      replica
           .listAbsentMembers()
           .forEach(member -> gossip.pollAbsentMember(member, this::receiveLayouts));
     }

@@ -1,71 +1,89 @@
 package com.nightjar.skyway.warmup;
 
+import com.nightjar.skyway.server.runtime.LinuxScheduler;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
-import java.lang.ref.Reference;
-import java.util.ArrayList;
-import java.util.List;
+import java.lang.management.MemoryPoolMXBean;
+import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import javax.management.JMException;
+import org.slf4j.LoggerFactory;
 
 /**
- * Grows the heap to the size that the rush needs, and touches it. On a virtual machine a first
- * touch is slow enough to multiply a collection's pause. Unlike {@code -XX:+AlwaysPreTouch}, this
- * knows the shard count, overlaps the loading of the state, and does not run when the heap grows
- * later.
+ * Touches the heap's pages in the background, before the node or a collection needs them. On a
+ * virtual machine the first touch of a huge page can take 14 ms. See journal/heap-growth.md.
+ *
+ * <p>A heap that grows gives its new pages to the young generation at once, so the whole heap is
+ * committed first, which takes no memory. G1 then allocates young regions from its end and all
+ * others from its start, and {@link HeapGrowth} can predict both.
  */
 final class HeapPretouch {
-  /** Holds a day's plans, the young generation and the garbage between two marking cycles. */
-  private static final long SINGLE_SHARD_HEAP_BYTES = 2600L << 20;
-
-  private static final long MIN_HEAP_BYTES = 400L << 20;
-
-  /** A block fills one G1 region, so it is never copied and the next collection frees it. */
-  private static final int BLOCK_BYTES = (4 << 20) - 64;
-
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final String FREE_RATIO_OPTION = "MinHeapFreeRatio";
+
+  /** With more shards and processors than these, too many nodes may share the machine's memory. */
+  private static final int MAX_SHARD_COUNT = 2;
+
+  private static final int MAX_PROCESSOR_COUNT = 8;
+
+  private final CountDownLatch firstPass = new CountDownLatch(1);
 
   private HeapPretouch() {}
 
-  static void touchHeap(int shardCount, Deadline deadline) {
-    Runtime runtime = Runtime.getRuntime();
-    // Shards may share a large machine. One with two processors runs a single node.
-    int divisor = runtime.availableProcessors() == 2 ? 1 : shardCount;
-    long targetBytes =
-        Math.min(
-            Math.max(MIN_HEAP_BYTES, SINGLE_SHARD_HEAP_BYTES / divisor), runtime.maxMemory() / 2);
+  /** Starts a daemon thread that runs for the life of the process. */
+  static HeapPretouch startThread(int shardCount) {
+    HeapPretouch pretouch = new HeapPretouch();
+    Thread.ofPlatform().name("heap-pretouch").daemon().start(() -> pretouch.runThread(shardCount));
+    return pretouch;
+  }
+
+  /** Returns once the young generation has been touched, or at {@code deadline}. */
+  void waitForFirstPass(Deadline deadline) throws InterruptedException {
+    boolean hasEnded = false;
+    while (!hasEnded && deadline.hasTimeLeft()) {
+      hasEnded = firstPass.await(POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private void runThread(int shardCount) {
+    try {
+      if (shardCount <= MAX_SHARD_COUNT
+          || Runtime.getRuntime().availableProcessors() <= MAX_PROCESSOR_COUNT) {
+        for (MemoryPoolMXBean pool : ManagementFactory.getMemoryPoolMXBeans()) {
+          if (pool.getName().equals("G1 Old Gen")) {
+            followGrowth(pool);
+          }
+        }
+      }
+    } catch (JMException | InterruptedException | RuntimeException error) {
+      LoggerFactory.getLogger(HeapPretouch.class)
+          .warn("touching the heap failed, so its growth will delay requests", error);
+    } finally {
+      firstPass.countDown();
+    }
+  }
+
+  private void followGrowth(MemoryPoolMXBean oldPool) throws JMException, InterruptedException {
     HotSpotDiagnosticMXBean options =
         ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+    HeapPages pages = HeapPages.findHeap();
     String freeRatio = options.getVMOption(FREE_RATIO_OPTION).getValue();
-    expandHeap(options, targetBytes);
-    // A recovering node touches its heap by itself, and more page faults would only delay those.
-    if (!deadline.isExtended().getAsBoolean()) {
-      // The collector would otherwise add free space for the blocks.
-      options.setVMOption(FREE_RATIO_OPTION, "0");
-      allocateBlocks(targetBytes, deadline);
-      System.gc();
-    }
+    options.setVMOption(FREE_RATIO_OPTION, "100");
+    System.gc();
     options.setVMOption(FREE_RATIO_OPTION, freeRatio);
-  }
-
-  private static void allocateBlocks(long targetBytes, Deadline deadline) {
-    List<byte[]> blocks = new ArrayList<>();
-    while (getUsedBytes() < targetBytes && deadline.hasTimeLeft()) {
-      blocks.add(new byte[BLOCK_BYTES]);
+    HeapGrowth growth =
+        new HeapGrowth(
+            Runtime.getRuntime().totalMemory(),
+            Long.parseLong(options.getVMOption("MaxNewSize").getValue()),
+            pages::touchRange,
+            System::gc);
+    growth.recordOldBytes(oldPool.getUsage().getUsed());
+    firstPass.countDown();
+    LinuxScheduler.markBackground();
+    while (true) {
+      Thread.sleep(POLL_INTERVAL);
+      growth.recordOldBytes(oldPool.getUsage().getUsed());
     }
-    Reference.reachabilityFence(blocks);
-  }
-
-  /**
-   * Commits the heap at once. Each step of a gradual growth takes several collections, which would
-   * stall the loading.
-   */
-  private static void expandHeap(HotSpotDiagnosticMXBean options, long targetBytes) {
-    System.gc();
-    long usedPercent = Math.ceilDiv(100 * getUsedBytes(), targetBytes);
-    options.setVMOption(FREE_RATIO_OPTION, Long.toString(Math.max(0, 100 - usedPercent)));
-    System.gc();
-  }
-
-  private static long getUsedBytes() {
-    return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
   }
 }

@@ -63,11 +63,7 @@ public final class WarmUp {
       ClassInitialization.initializeNodeClasses();
       int shardCount =
           settings.cluster().getLayouts().listLayouts().getLast().topology().getShardCount();
-      Thread pretouch =
-          Thread.ofPlatform()
-              .name("heap-pretouch")
-              .daemon()
-              .start(() -> HeapPretouch.touchHeap(shardCount, deadline));
+      HeapPretouch pretouch = HeapPretouch.startThread(shardCount);
       TemporaryCluster.ClusterConfig config =
           new TemporaryCluster.ClusterConfig(
               selectRegionCount(duration, shardCount),
@@ -79,7 +75,7 @@ public final class WarmUp {
           new TemporaryCluster.ResourceConfig(
               settings.dataDirectory().resolve("warm-up"), settings.maxDecidingThreadCount());
       long answerCount = runUntilCompiled(resourceConfig, config, deadline);
-      pretouch.join();
+      pretouch.waitForFirstPass(deadline);
       LOGGER
           .atInfo()
           .addKeyValue("answered_requests", answerCount)

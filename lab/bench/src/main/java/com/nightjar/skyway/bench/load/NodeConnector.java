@@ -36,8 +36,6 @@ final class NodeConnector {
             .channel(EpollSocketChannel.class)
             .remoteAddress(node.host(), node.apiPort())
             .option(ChannelOption.TCP_NODELAY, true)
-            // The host's default may be BBR, whose pauses of 200 ms would count as latency.
-            .option(TCP_CONGESTION, StandardCharsets.US_ASCII.encode("reno"))
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
             .handler(
                 new ChannelInitializer<Channel>() {
@@ -59,7 +57,13 @@ final class NodeConnector {
 
   /** Calls {@code listener} with the result of connecting and of the TLS handshake. */
   void connectChannel(BiConsumer<Channel, Future<?>> listener) {
-    ChannelFuture connection = bootstrap.connect();
+    // The host's default may be BBR, whose pauses of 200 ms would count as latency. Each connection
+    // consumes the option's buffer.
+    ChannelFuture connection =
+        bootstrap
+            .clone()
+            .option(TCP_CONGESTION, StandardCharsets.US_ASCII.encode("reno"))
+            .connect();
     var _ =
         connection.addListener(result -> {
           SslHandler tls = connection.channel().pipeline().get(SslHandler.class);

@@ -4,6 +4,7 @@ import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.workload.Operation;
 import com.nightjar.skyway.workload.Workload;
+import io.netty.util.AsciiString;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -24,7 +25,7 @@ final class Dispatcher {
   private final Workload workload;
   private final Predicate<String> isTarget;
   private final Map<ClientKey, ScheduledOperation.Client> clients = new HashMap<>();
-  private final Map<String, String> tokenByOperator = new HashMap<>();
+  private final Map<String, AsciiString> authorizationByOperator = new HashMap<>();
   private final Map<String, CompletableFuture<ScheduledOperation.@Nullable Receipt>>
       acknowledgements = new HashMap<>();
   private volatile long totalCount = -1;
@@ -94,11 +95,14 @@ final class Dispatcher {
           "the workload has region \"%s\", expected one of %s; generate it with --topology",
           key.region(), regionNames);
     }
-    String token =
-        cluster.security() == null
-            ? null
-            : tokenByOperator.computeIfAbsent(key.operator(), cluster.security().tokenIssuer());
+    // HPACK looks this type up by a cached hash, and copies it at once.
+    AsciiString authorization =
+        cluster.security() instanceof TargetCluster.Security security
+            ? authorizationByOperator.computeIfAbsent(
+                key.operator(),
+                operator -> new AsciiString("Bearer " + security.tokenIssuer().apply(operator)))
+            : null;
     return new ScheduledOperation.Client(
-        regionNames.indexOf(key.region()), token, new AtomicLong());
+        regionNames.indexOf(key.region()), authorization, new AtomicLong());
   }
 }

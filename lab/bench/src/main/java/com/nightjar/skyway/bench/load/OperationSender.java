@@ -18,6 +18,8 @@ import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.model.Verdict;
 import com.nightjar.skyway.model.Zones;
 import com.nightjar.skyway.workload.Operation;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.util.AsciiString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -35,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  * retry would add to the overload that the run measures.
  */
 final class OperationSender {
+  private static final AsciiString SESSION_HEADER = AsciiString.cached("skyway-session");
   private static final long BACKOFF_STEP_MICROS = 20_000;
   private static final long MAX_BACKOFF_MICROS = 500_000;
   private static final long POLL_DELAY_MICROS = 50_000;
@@ -110,13 +113,12 @@ final class OperationSender {
   }
 
   private PostRequest createRequest(String target, byte[] body) {
-    List<Map.Entry<String, String>> headers = new ArrayList<>(2);
+    List<Map.Entry<CharSequence, CharSequence>> headers = new ArrayList<>(2);
     if (requestSession != 0) {
-      headers.add(Map.entry("skyway-session", Positions.formatPosition(requestSession)));
+      headers.add(Map.entry(SESSION_HEADER, Positions.formatPosition(requestSession)));
     }
-    String token = scheduled.client().bearerToken();
-    if (token != null) {
-      headers.add(Map.entry("authorization", "Bearer " + token));
+    if (scheduled.client().authorization() instanceof AsciiString authorization) {
+      headers.add(Map.entry(HttpHeaderNames.AUTHORIZATION, authorization));
     }
     return new PostRequest(target, headers, body);
   }

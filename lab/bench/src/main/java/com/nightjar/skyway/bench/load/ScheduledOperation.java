@@ -2,6 +2,7 @@ package com.nightjar.skyway.bench.load;
 
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.workload.Operation;
+import io.netty.util.AsciiString;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -20,7 +21,7 @@ record ScheduledOperation(
     @Nullable CompletableFuture<@Nullable Receipt> acknowledgement,
     List<CompletableFuture<@Nullable Receipt>> targets) {
   /** One operator in one region. {@code session} is the highest token that it has received. */
-  record Client(int region, @Nullable String bearerToken, AtomicLong session) {}
+  record Client(int region, @Nullable AsciiString authorization, AtomicLong session) {}
 
   /** What a replacement needs of its target. */
   record Receipt(PlanId id, long session, long atMicros) {}

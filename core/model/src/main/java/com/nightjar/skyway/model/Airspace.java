@@ -22,6 +22,7 @@ public final class Airspace {
 
   private static final long NO_CAPACITY = RuleChange.NO_CAPACITY;
   private static final long NO_NETWORK = -1;
+  private static final long SEVERAL_NETWORKS = -2;
   private static final int FILTER_WORD_COUNT = 1 << 15;
 
   private final AirspaceConfig config;
@@ -30,6 +31,7 @@ public final class Airspace {
       new Long2ObjectHashMap<>();
 
   private final Long2LongHashMap networkByCell = new Long2LongHashMap(NO_NETWORK);
+  private final Long2LongHashMap networkByZone = new Long2LongHashMap(NO_NETWORK);
 
   /**
    * Has a bit set for each corridor cell, at its path modulo the size, so that the cells of a route
@@ -147,11 +149,21 @@ public final class Airspace {
   void addNetworkZones(CellSet cells, ZoneSetBuilder zones) {
     for (int index = 0; index < cells.size(); index++) {
       long cell = cells.getCell(index);
-      long networkIndex = mayBeInCorridor(cell) ? networkByCell.get(cell) : NO_NETWORK;
-      if (networkIndex != NO_NETWORK) {
-        zones.addZone(Zones.getNetworkZone((int) networkIndex));
+      // Most cells of a corridor repeat a network, and the table by cell is too large for a cache.
+      if (mayBeInCorridor(cell) && mayHaveNewNetwork(cell, zones)) {
+        long networkIndex = networkByCell.get(cell);
+        if (networkIndex != NO_NETWORK) {
+          zones.addZone(Zones.getNetworkZone((int) networkIndex));
+        }
       }
     }
+  }
+
+  private boolean mayHaveNewNetwork(long cell, ZoneSetBuilder zones) {
+    long networkIndex = networkByZone.get(Zones.getCellZone(cell));
+    return networkIndex == SEVERAL_NETWORKS
+        || (networkIndex != NO_NETWORK
+            && !zones.isLastNetwork(Zones.getNetworkZone((int) networkIndex)));
   }
 
   public boolean hasCorridor(String name) {
@@ -225,6 +237,10 @@ public final class Airspace {
     long path = Cells.getPath(cell, config.cellResolution());
     corridorFilter[getFilterIndex(path)] |= 1L << path;
     networkByCell.put(cell, corridor.networkIndex());
+    networkByZone.merge(
+        Zones.getCellZone(cell),
+        corridor.networkIndex(),
+        (long earlier, long added) -> earlier == added ? earlier : SEVERAL_NETWORKS);
   }
 
   private boolean mayBeInCorridor(long cell) {

@@ -8,6 +8,7 @@ import static com.nightjar.skyway.model.TestPlans.createFlight;
 import static com.nightjar.skyway.model.TestPlans.createWindow;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -53,6 +54,41 @@ class ZonesTest {
     PlanId id = PlanCodec.encodePlan(cancellation, AIRSPACE).id();
     assertThat(Zones.listPlanZones(id, cancellation, List.of(amendment), AIRSPACE))
         .containsExactly(Zones.getCellZone(CELLS.getFirst()), Zones.getNetworkZone(1));
+  }
+
+  @Property(tries = 200)
+  void findsNetworksThatShareZones(@ForAll long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    List<Long> area = Cells.H3.gridDisk(CELLS.getFirst(), 20);
+    int[] networkByIndex = random.ints(area.size(), 0, 1 << random.nextInt(3, 10)).toArray();
+    List<AirspaceConfig.CorridorNetwork> networks = new ArrayList<>();
+    for (int network = 0; network < 3; network++) {
+      int expected = network;
+      long[] cells =
+          IntStream.range(0, area.size())
+              .filter(index -> networkByIndex[index] == expected)
+              .mapToLong(area::get)
+              .toArray();
+      networks.add(
+          new AirspaceConfig.CorridorNetwork(
+              "n" + network,
+              List.of(new AirspaceConfig.Corridor("c" + network, CellSet.of(cells)))));
+    }
+    int[] indexes = random.ints(100, 0, area.size()).toArray();
+    ZoneSetBuilder zones = new ZoneSetBuilder();
+
+    new Airspace(new AirspaceConfig(9, 4, 30, 60, 4, 24, List.of(), networks))
+        .addNetworkZones(CellSet.of(IntStream.of(indexes).mapToLong(area::get).toArray()), zones);
+
+    assertThat(zones.toSortedArray())
+        .isEqualTo(
+            IntStream.of(indexes)
+                .map(index -> networkByIndex[index])
+                .filter(network -> network < networks.size())
+                .map(Zones::getNetworkZone)
+                .distinct()
+                .sorted()
+                .toArray());
   }
 
   @Property(tries = 200)

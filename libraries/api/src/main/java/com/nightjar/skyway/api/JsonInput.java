@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A strict reader over a JSON token stream. Each read method consumes the value at the current
@@ -109,7 +110,12 @@ public final class JsonInput {
    */
   public Fields startObject(List<String> fieldNames) throws IOException {
     requireToken(JsonScanner.OBJECT_START, "an object");
-    return new Fields(fieldNames);
+    return new Fields(fieldNames, null);
+  }
+
+  Fields startObject(FieldNames fieldNames) throws IOException {
+    requireToken(JsonScanner.OBJECT_START, "an object");
+    return new Fields(fieldNames.getNames(), fieldNames);
   }
 
   /** Starts an array, whose elements {@link #advanceElement} visits. */
@@ -222,11 +228,12 @@ public final class JsonInput {
   public CellSet readCells() throws IOException {
     startArray();
     int cellCount = 0;
-    while (advanceElement()) {
+    long cell;
+    while ((cell = scanner.advanceCell()) != JsonScanner.NO_CELL || advanceElement()) {
       if (cellCount == cellBuffer.length) {
         cellBuffer = Arrays.copyOf(cellBuffer, 2 * cellCount);
       }
-      cellBuffer[cellCount++] = readCell();
+      cellBuffer[cellCount++] = cell == JsonScanner.NO_CELL ? readCell() : cell;
     }
     return CellSet.copyOf(cellBuffer, cellCount);
   }
@@ -274,38 +281,50 @@ public final class JsonInput {
   /** The fields of one object. Unknown and repeated fields fail; a null value counts as absent. */
   public final class Fields {
     private final List<String> names;
+    private final @Nullable FieldNames patterns;
     private int seenMask;
     private int presentMask;
     private int index = -1;
 
-    private Fields(List<String> names) {
+    private Fields(List<String> names, @Nullable FieldNames patterns) {
       this.names = names;
+      this.patterns = patterns;
     }
 
     /** Advances to the value of the next field, and returns false at the end of the object. */
     public boolean advanceField() throws IOException {
-      while (scanner.advanceName()) {
-        index = findNameIndex();
-        if (index < 0 && skipsUnknownFields) {
-          scanner.advanceValue();
-          JsonNode _ = scanner.readTree(ResponseJson.MAPPER.reader());
-          continue;
+      do {
+        int knownIndex =
+            patterns == null ? -1 : scanner.advanceKnownField(patterns, index + 1, seenMask);
+        if (knownIndex >= 0) {
+          index = knownIndex;
+        } else if (!scanner.advanceName() || !advanceFromName()) {
+          return false;
         }
-        if (index < 0) {
+        seenMask |= 1 << index;
+      } while (scanner.getKind() == JsonScanner.NULL);
+      presentMask |= 1 << index;
+      return true;
+    }
+
+    /** Advances to the value of the first known field, and returns false at the object's end. */
+    private boolean advanceFromName() throws IOException {
+      for (index = findNameIndex(); index < 0; index = findNameIndex()) {
+        if (!skipsUnknownFields) {
           throw RequestException.createInvalid(
               "%s is an unknown field, expected one of %s", getPath(), String.join(", ", names));
         }
-        if ((seenMask & 1 << index) != 0) {
-          throw RequestException.createInvalid("%s is repeated", getPath());
-        }
-        seenMask |= 1 << index;
         scanner.advanceValue();
-        if (scanner.getKind() != JsonScanner.NULL) {
-          presentMask |= 1 << index;
-          return true;
+        JsonNode _ = scanner.readTree(ResponseJson.MAPPER.reader());
+        if (!scanner.advanceName()) {
+          return false;
         }
       }
-      return false;
+      if ((seenMask & 1 << index) != 0) {
+        throw RequestException.createInvalid("%s is repeated", getPath());
+      }
+      scanner.advanceValue();
+      return true;
     }
 
     private int findNameIndex() {

@@ -28,6 +28,10 @@ final class JsonScanner {
   static final int FALSE = 7;
   static final int NULL = 8;
 
+  /** The result of {@link #advanceCell} if it has consumed nothing. */
+  static final long NO_CELL = -1;
+
+  private static final int CELL_DIGIT_COUNT = 15;
   private static final long LOW_BITS = 0x0101_0101_0101_0101L;
   private static final VarHandle WORD_VIEW =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -77,6 +81,56 @@ final class JsonScanner {
       scanString(offset);
     }
     return offset >= 0;
+  }
+
+  /**
+   * Advances to the value of the next field and returns its name's index, if that name is spelled
+   * as in {@code names}, precedes its colon and has no bit in {@code excludedMask}. Otherwise it
+   * consumes nothing and returns -1.
+   */
+  int advanceKnownField(FieldNames names, int likelyIndex, int excludedMask) throws IOException {
+    int offset = findNextString(OBJECT_START, FieldNames.PATTERN_BYTES);
+    if (offset < 0) {
+      return -1;
+    }
+    int index = names.findIndex(getWord(offset), getWord(offset + Long.BYTES), likelyIndex);
+    if (index < 0 || (excludedMask & 1 << index) != 0) {
+      return -1;
+    }
+    scanValue(skipWhitespace(offset + names.getPatternLength(index)));
+    return index;
+  }
+
+  /**
+   * Advances to the next element and returns its value, if that is a string of 15 hexadecimal
+   * digits. Otherwise it returns {@link #NO_CELL}.
+   */
+  long advanceCell() {
+    int offset = findNextString(ARRAY_START, CELL_DIGIT_COUNT + 1);
+    if (offset < 0 || bytes[offset + CELL_DIGIT_COUNT] != '"') {
+      return NO_CELL;
+    }
+    long high = parseEightDigits(offset);
+    long low = parseEightDigits(offset + CELL_DIGIT_COUNT - Long.BYTES);
+    if ((high | low) < 0) {
+      return NO_CELL;
+    }
+    isDecoded = false;
+    setToken(STRING, offset - 1, offset + CELL_DIGIT_COUNT + 1);
+    return high << (4 * (CELL_DIGIT_COUNT - Long.BYTES)) | low;
+  }
+
+  /**
+   * Returns the offset after the quote with which a container's next member starts, if {@code
+   * minByteCount} bytes follow, and else -1.
+   */
+  private int findNextString(int startKind, int minByteCount) {
+    boolean isFirst = kind == startKind;
+    if (!isFirst && getByte(tokenEnd) != ',') {
+      return -1;
+    }
+    int offset = skipWhitespace(isFirst ? tokenEnd : tokenEnd + 1);
+    return offset < length - minByteCount && bytes[offset] == '"' ? offset + 1 : -1;
   }
 
   /** Advances from a name to its value. */
@@ -129,16 +183,11 @@ final class JsonScanner {
 
   /** Parses a string of 1 to 16 hexadecimal digits, or raises {@link IllegalArgumentException}. */
   long parseHexadecimal() {
-    int digitCount = tokenEnd - tokenStart - 2;
-    if (digitCount == 0) {
+    String text = getText();
+    if (text.isEmpty()) {
       throw new NumberFormatException("the string is empty");
     }
-    if (isDecoded || digitCount < Long.BYTES || digitCount > 2 * Long.BYTES) {
-      return HexFormat.fromHexDigitsToLong(getText());
-    }
-    // The two words overlap in equal digits.
-    return (parseEightDigits(tokenStart + 1) << (4 * (digitCount - Long.BYTES)))
-        | parseEightDigits(tokenEnd - 1 - Long.BYTES);
+    return HexFormat.fromHexDigitsToLong(text);
   }
 
   /** Parses the current integer, or raises {@link NumberFormatException}. */
@@ -205,7 +254,7 @@ final class JsonScanner {
   private int skipPrintableText(int startOffset) {
     int offset = startOffset;
     for (; offset <= length - Long.BYTES; offset += Long.BYTES) {
-      long word = (long) WORD_VIEW.get(bytes, offset);
+      long word = getWord(offset);
       // A subtraction borrows only at a match, so the lowest of these bits is exact.
       long matches =
           (((word ^ (LOW_BITS * '"')) - LOW_BITS)
@@ -275,12 +324,12 @@ final class JsonScanner {
     setToken(wordKind, offset, offset + word.length());
   }
 
-  /** Converts eight ASCII characters at once. */
+  /** Converts eight hexadecimal digits at once, or returns -1. */
   private long parseEightDigits(int offset) {
-    long word = Long.reverseBytes((long) WORD_VIEW.get(bytes, offset));
+    long word = Long.reverseBytes(getWord(offset));
     long letters = markRange(word | (LOW_BITS * ' '), 'a', 'f');
-    if ((markRange(word, '0', '9') | letters) != LOW_BITS) {
-      throw new NumberFormatException("a character is not a hexadecimal digit");
+    if ((markRange(word, '0', '9') | letters | (word & (LOW_BITS << 7))) != LOW_BITS) {
+      return -1;
     }
     long digits = (word & (LOW_BITS * 15)) + 9 * letters;
     digits = (digits | (digits >>> 4)) & 0x00ff_00ff_00ff_00ffL;
@@ -318,6 +367,10 @@ final class JsonScanner {
       offset++;
     }
     return offset;
+  }
+
+  private long getWord(int offset) {
+    return (long) WORD_VIEW.get(bytes, offset);
   }
 
   /** Returns a negative value for a byte that is not ASCII, and beyond the end. */

@@ -33,42 +33,44 @@ public final class PlanReader {
   /** The count of zones that the import of this plan left open. It is no part of the plan. */
   public static final String IMPORT_ERRORS_FIELD = "import_errors";
 
-  private static final List<String> PLAN_FIELDS =
-      List.of(
-          "operator",
-          "reference",
-          "reservations",
-          "units",
-          "noise_db",
-          "replaces",
-          "constraints",
-          "emergency",
-          "airspace",
-          IMPORT_ERRORS_FIELD,
-          "exit",
-          "contingency_for",
-          "unless_started",
-          "unless_started_except",
-          "flight_start",
-          "flight_parts",
-          "extended_parts",
-          "total_shift_ns",
-          "exit_freeze_windows",
-          "silent",
-          "retry_count",
-          "preemption_targets",
-          "rule_version",
-          "change",
-          "amendment",
-          "aircraft_id",
-          "contact");
+  private static final FieldNames PLAN_FIELDS =
+      new FieldNames(
+          List.of(
+              "operator",
+              "reference",
+              "reservations",
+              "units",
+              "noise_db",
+              "replaces",
+              "constraints",
+              "emergency",
+              "airspace",
+              IMPORT_ERRORS_FIELD,
+              "exit",
+              "contingency_for",
+              "unless_started",
+              "unless_started_except",
+              "flight_start",
+              "flight_parts",
+              "extended_parts",
+              "total_shift_ns",
+              "exit_freeze_windows",
+              "silent",
+              "retry_count",
+              "preemption_targets",
+              "rule_version",
+              "change",
+              "amendment",
+              "aircraft_id",
+              "contact"));
   private static final List<String> POSITION_FIELDS = List.of("cell", "layer", "time");
   private static final List<String> EXIT_FIELDS = List.of("cell", "layer", "time", "current");
   private static final List<String> AMENDMENT_FIELDS =
       List.of("as_of", "shift_seconds", "release_after", "starts_in_air", "passed_route");
   private static final List<String> WINDOW_FIELDS = List.of("start", "end");
   private static final List<String> REQUIRED_PLAN_FIELDS = List.of("operator", "reference");
-  private static final List<String> RESERVATION_FIELDS = List.of("cells", "layers", "start", "end");
+  private static final FieldNames RESERVATION_FIELDS =
+      new FieldNames(List.of("cells", "layers", "start", "end"));
   private static final List<String> CONSTRAINT_FIELDS =
       List.of(
           "type",
@@ -303,7 +305,7 @@ public final class PlanReader {
         default -> throw fields.createUnhandled();
       }
     }
-    fields.requireFields(RESERVATION_FIELDS);
+    fields.requireFields(RESERVATION_FIELDS.getNames());
     return new Reservation(
         Objects.requireNonNull(cells), layerMask, new Window(startNanos, endNanos));
   }

@@ -1,8 +1,12 @@
 package com.nightjar.skyway.api;
 
 import com.fasterxml.jackson.core.io.NumberOutput;
+import com.nightjar.skyway.model.OccupancyEntry;
 import com.nightjar.skyway.model.PlanId;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.Arrays;
@@ -19,7 +23,9 @@ public final class ResponseWriter {
   private static final int CONFLICT_BYTES = 384;
   private static final int ENTRY_BYTES = 96;
   private static final int ID_DIGIT_COUNT = 48;
-  private static final byte[] HEX_DIGITS = encodeText("0123456789abcdef");
+  private static final long LOW_BITS = 0x0101_0101_0101_0101L;
+  private static final VarHandle WORD_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
   private static final byte[] ID = encodeText("{\"id\":");
   private static final byte[] ACTIVE = encodeText(",\"active\":true");
   private static final byte[] INACTIVE = encodeText(",\"active\":false");
@@ -87,14 +93,18 @@ public final class ResponseWriter {
   }
 
   public static ByteBuffer formatOccupancyAnswer(OccupancyAnswer answer) {
-    List<OccupancyAnswer.Entry> entries = answer.entries();
+    if (!(answer.entries() instanceof OccupancyEntries entries)) {
+      return ByteBuffer.wrap(ResponseJson.formatResponse(answer));
+    }
     ResponseWriter writer = new ResponseWriter((entries.size() + 1) * ENTRY_BYTES);
     writer.writeRaw(ENTRIES);
     for (int index = 0; index < entries.size(); index++) {
-      OccupancyAnswer.Entry entry = entries.get(index);
-      writer.writeSeparator(index).writeRaw(ENTRY_CELL).writeString(entry.cell());
+      OccupancyEntry entry = entries.source.get(index);
+      writer.writeSeparator(index).writeRaw(ENTRY_CELL).writeCell(entry.cell());
       writer.writeRaw(LAYER).writeNumber(entry.layer());
-      writer.writeRaw(SLOT_START).writeTime(entry.slotStart());
+      writer
+          .writeRaw(SLOT_START)
+          .writeTime(Instant.ofEpochSecond(entries.airspace.getSlotStartSeconds(entry.slot())));
       writer.writeRaw(UNITS).writeNumber(entry.units());
       writer.writeRaw(CAPACITY).writeNumber(entry.capacity()).writeRaw('}');
     }
@@ -149,11 +159,27 @@ public final class ResponseWriter {
     return writeRaw('"');
   }
 
+  /** A valid cell has 15 digits, so a quote replaces the first of 16. */
+  private void writeCell(long cell) {
+    reserveBytes(2 * Long.BYTES);
+    int startOffset = length;
+    writeHexDigits(cell);
+    bytes[startOffset] = '"';
+    writeRaw('"');
+  }
+
   private void writeHexDigits(long value) {
-    for (int index = 0; index < 16; index++) {
-      bytes[length + index] = HEX_DIGITS[(int) (value >>> (60 - 4 * index)) & 15];
-    }
-    length += 16;
+    WORD_VIEW.set(bytes, length, formatEightDigits(value >>> Integer.SIZE));
+    WORD_VIEW.set(bytes, length + Long.BYTES, formatEightDigits(value & 0xffff_ffffL));
+    length += 2 * Long.BYTES;
+  }
+
+  private static long formatEightDigits(long value) {
+    long digits = (value | (value << 16)) & 0x0000_ffff_0000_ffffL;
+    digits = (digits | (digits << 8)) & 0x00ff_00ff_00ff_00ffL;
+    digits = (digits | (digits << 4)) & (15 * LOW_BITS);
+    long letters = ((digits + 6 * LOW_BITS) >>> 4) & LOW_BITS;
+    return digits + '0' * LOW_BITS + ('a' - '0' - 10) * letters;
   }
 
   /** Leaves any text that is not printable ASCII, or needs an escape, to Jackson. */

@@ -2,6 +2,9 @@ package com.nightjar.skyway.api;
 
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Window;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -27,6 +30,8 @@ public final class Rfc3339 {
 
   private static final byte[] TEMPLATE =
       "0000-00-00T00:00:00Z".getBytes(StandardCharsets.ISO_8859_1);
+  private static final VarHandle WORD_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final int DATE_TIME_LENGTH = "2027-01-06T18:00:00".length();
   private static final int OFFSET_LENGTH = "+00:00".length();
 
@@ -71,13 +76,17 @@ public final class Rfc3339 {
       System.arraycopy(bytes, 0, text, start, bytes.length);
       return bytes.length;
     }
-    LocalDate date = LocalDate.ofEpochDay(unixSeconds / 86_400);
+    int epochDay = (int) (unixSeconds / 86_400);
+    // A month has 30.437 days on average, so this is its index or the one before.
+    int monthIndex = Math.max(0, (epochDay - MONTH_START_DAYS[0] - 5) * 4800 / 146_097);
+    monthIndex += epochDay >= MONTH_START_DAYS[monthIndex + 1] ? 1 : 0;
+    int year = FIRST_YEAR + monthIndex / 12;
     int secondOfDay = (int) (unixSeconds % 86_400);
     System.arraycopy(TEMPLATE, 0, text, start, TEMPLATE.length);
-    writeTwoDigits(text, start, date.getYear() / 100);
-    writeTwoDigits(text, start + 2, date.getYear() % 100);
-    writeTwoDigits(text, start + 5, date.getMonthValue());
-    writeTwoDigits(text, start + 8, date.getDayOfMonth());
+    writeTwoDigits(text, start, year / 100);
+    writeTwoDigits(text, start + 2, year % 100);
+    writeTwoDigits(text, start + 5, monthIndex % 12 + 1);
+    writeTwoDigits(text, start + 8, epochDay - MONTH_START_DAYS[monthIndex] + 1);
     writeTwoDigits(text, start + 11, secondOfDay / 3600);
     writeTwoDigits(text, start + 14, secondOfDay / 60 % 60);
     writeTwoDigits(text, start + 17, secondOfDay % 60);
@@ -91,22 +100,27 @@ public final class Rfc3339 {
 
   /** Returns Unix nanoseconds, {@link #INVALID} or {@link #OUT_OF_RANGE}. */
   static long parseNanos(byte[] text, int start, int length) {
-    if (length <= DATE_TIME_LENGTH
-        || text[start + 4] != '-'
-        || text[start + 7] != '-'
-        || (text[start + 10] != 'T' && text[start + 10] != 't')
-        || text[start + 13] != ':'
-        || text[start + 16] != ':') {
+    if (length <= DATE_TIME_LENGTH || (text[start + 10] | ' ') != 't') {
       return INVALID;
     }
     int century = parseTwoDigits(text, start, 99);
-    int year = parseTwoDigits(text, start + 2, 99);
-    int month = parseTwoDigits(text, start + 5, 12);
-    int day = parseTwoDigits(text, start + 8, 31);
-    int hour = parseTwoDigits(text, start + 11, 23);
-    int minute = parseTwoDigits(text, start + 14, 59);
-    int second = parseTwoDigits(text, start + 17, 59);
-    if ((century | year | month | day | hour | minute | second) < 0) {
+    long date = parseThreePairs(text, start + 2, '-');
+    long time = parseThreePairs(text, start + 11, ':');
+    int year = getPair(date, 0);
+    int month = getPair(date, 1);
+    int day = getPair(date, 2);
+    int hour = getPair(time, 0);
+    int minute = getPair(time, 1);
+    int second = getPair(time, 2);
+    if ((century
+            | date
+            | time
+            | (12 - month)
+            | (31 - day)
+            | (23 - hour)
+            | (59 - minute)
+            | (59 - second))
+        < 0) {
       return INVALID;
     }
 
@@ -151,6 +165,20 @@ public final class Rfc3339 {
     return unixSeconds < 0 || unixSeconds > MAX_UNIX_SECONDS
         ? OUT_OF_RANGE
         : unixSeconds * Window.NANOS_PER_SECOND + fractionNanos;
+  }
+
+  /** Converts text such as "18:00:00" at once for {@link #getPair}, or returns -1. */
+  private static long parseThreePairs(byte[] text, int index, char separator) {
+    long digits =
+        (long) WORD_VIEW.get(text, index)
+            ^ (0x3030_0030_3000_3030L + separator * 0x0100_0001_0000L);
+    // A byte's highest bit is set if it exceeds 9 for a digit, or 0 for a separator.
+    long errors = (digits | (digits + 0x7676_7f76_767f_7676L)) & 0x8080_8080_8080_8080L;
+    return errors == 0 ? 10 * digits + (digits >>> Byte.SIZE) : -1;
+  }
+
+  private static int getPair(long pairs, int pairIndex) {
+    return (int) (pairs >>> (3 * Byte.SIZE * pairIndex)) & 0xff;
   }
 
   /** Returns a value from 0 to {@code maximum}, which is below 100, or else -1. */

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,11 +24,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Compares the reader with Jackson's tree, on seeded mutations of one document. */
 final class JsonInputTest {
   private static final int CASE_COUNT = Integer.getInteger("skyway.fuzz.cases", 100_000);
-  private static final List<String> FIELDS = List.of("s", "i", "d", "b", "c", "t");
+  private static final FieldNames FIELDS =
+      new FieldNames(
+          List.of("s", "i", "d", "b", "c", "t", "set_of_cells", "name_beyond_two_words"));
   private static final String DOCUMENT =
       """
       {"s": ["plain text of three words", "\\u00e9\\n\\"", "\u20ac", ""], "i": [0, -7, 120, 9223372036854775807],
        "d":[-0, 0.25, 1e3, -2.5E-2],"b":[true,false], "c": ["8926cb91287ffff", "F8926CB91287FFFF", "1a", "01234567"],
+       "set_of_cells":["8926cb91283ffff","8926CB91287FFFF", "8926cb9128fffff" ,"1a"],"name_beyond_two_words":[],
        "t": [{"a": [1, null]}, 2, "x"]}\
       """;
   private static final byte[] INSERTIONS =
@@ -81,6 +85,10 @@ final class JsonInputTest {
     List<Object> values = new ArrayList<>();
     JsonInput.Fields fields = input.startObject(FIELDS);
     while (fields.advanceField()) {
+      if (fields.getName().equals("set_of_cells")) {
+        input.readCells().stream().forEach(values::add);
+        continue;
+      }
       input.startArray();
       while (input.advanceElement()) {
         values.add(
@@ -103,8 +111,18 @@ final class JsonInputTest {
       JsonNode root = MAPPER.readTree(bytes, 0, length);
       boolean isValid = root.isObject();
       for (Map.Entry<String, JsonNode> field : root.properties()) {
-        isValid &= FIELDS.contains(field.getKey()) && field.getValue().isArray();
-        field.getValue().forEach(element -> values.add(convertNode(field.getKey(), element)));
+        isValid &= FIELDS.getNames().contains(field.getKey()) && field.getValue().isArray();
+        if (field.getKey().equals("set_of_cells")) {
+          field
+              .getValue()
+              .valueStream()
+              .map(element -> (Long) convertNode("c", element))
+              .distinct()
+              .sorted(Comparator.nullsFirst(Comparator.naturalOrder()))
+              .forEach(values::add);
+        } else {
+          field.getValue().forEach(element -> values.add(convertNode(field.getKey(), element)));
+        }
       }
       return isValid && !values.contains(null) ? Optional.of(values) : Optional.empty();
     } catch (IOException _) {

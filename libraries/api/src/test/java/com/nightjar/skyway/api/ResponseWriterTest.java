@@ -2,6 +2,9 @@ package com.nightjar.skyway.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.Cells;
+import com.nightjar.skyway.model.OccupancyEntry;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Rule;
@@ -60,16 +63,19 @@ class ResponseWriterTest {
 
   @Test
   void occupancyAnswerEqualsJacksonOutput() {
+    Airspace airspace = AirspaceJson.parseAirspace("{}".getBytes(StandardCharsets.UTF_8));
     for (int index = 0; index < 5000; index++) {
       OccupancyAnswer answer =
           new OccupancyAnswer(
-              createList(() ->
-                  new OccupancyAnswer.Entry(
-                      chooseElement(TEXTS),
-                      random.nextInt(64),
-                      createTime(),
-                      createCount(),
-                      createCount())),
+              new OccupancyEntries(
+                  createList(() ->
+                      new OccupancyEntry(
+                          Cells.createCell(random.nextLong(1L << 34), 9),
+                          random.nextInt(64),
+                          createTime().getEpochSecond() / 60,
+                          createCount(),
+                          createCount())),
+                  airspace),
               new AppliedSet(createPosition(), createList(this::createId)));
       assertEqualJson(ResponseWriter.formatOccupancyAnswer(answer), answer);
     }

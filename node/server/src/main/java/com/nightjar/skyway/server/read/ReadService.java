@@ -6,6 +6,7 @@ import com.nightjar.skyway.api.AppliedSet;
 import com.nightjar.skyway.api.AreaRequest;
 import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.OccupancyAnswer;
+import com.nightjar.skyway.api.OccupancyEntries;
 import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.RoutingAnswer;
@@ -33,7 +34,6 @@ import com.nightjar.skyway.server.configuration.ConfigurationService;
 import com.nightjar.skyway.server.configuration.LayoutService;
 import com.nightjar.skyway.server.configuration.SalvageGuard;
 import com.nightjar.skyway.server.request.Disclosure;
-import com.nightjar.skyway.server.request.MappedList;
 import com.nightjar.skyway.server.request.RemovedPlans;
 import com.nightjar.skyway.server.request.ReplicaCalls;
 import com.nightjar.skyway.server.request.RequestContext;
@@ -140,9 +140,7 @@ public final class ReadService {
         .runQuery(context, new Query.Occupancy(area.cells(), area.window()))
         .thenCompose(result -> {
           List<OccupancyAnswer.Entry> entries =
-              new MappedList<>(
-                  result.value().entries(),
-                  entry -> OccupancyAnswer.Entry.of(entry, airspace.get()));
+              new OccupancyEntries(result.value().entries(), airspace.get());
           AppliedSet appliedSet = AppliedSet.of(result.through());
           return result.value().mayBeClosed()
               ? closures

@@ -44,6 +44,7 @@ final class ConnectionInitializer extends ChannelInitializer<Channel> {
   private final @Nullable SslContext sslContext;
   private final ChannelGroup openChannels;
   private final InputBacklogMeter inputBacklog;
+  private final HpackTokenCache tokens = new HpackTokenCache();
 
   ConnectionInitializer(
       ApiServices services,
@@ -117,7 +118,7 @@ final class ConnectionInitializer extends ChannelInitializer<Channel> {
       }
       List<ChannelHandler> handlers =
           matchesPreface
-              ? List.of(new Http2Handler(router, timeout))
+              ? List.of(new Http2Handler(router, tokens, timeout))
               : createHttp1Handlers(timeout);
       handlers.forEach(handler -> context.pipeline().addBefore(ERROR_HANDLER_NAME, null, handler));
       context.pipeline().remove(this);

@@ -41,7 +41,6 @@ import com.nightjar.skyway.server.service.ApiServices;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
-import io.netty.util.AsciiString;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
@@ -54,7 +53,6 @@ import org.jspecify.annotations.Nullable;
 /** Converts between HTTP and the services, for each {@link Route}. It is thread-safe. */
 final class Endpoints {
   private static final String METRICS_TYPE = "text/plain; version=0.0.4; charset=utf-8";
-  private static final AsciiString LAST_EVENT_HEADER = AsciiString.cached("last-event-id");
   private static final List<String> CONSISTENCY_NAMES = List.of("local", "latest");
   private static final List<String> STATUS_NAMES =
       Stream.of(Status.values()).map(Status::getApiName).toList();
@@ -155,7 +153,7 @@ final class Endpoints {
       case GET_CLUSTER_STATUS ->
           services
               .statuses()
-              .collectStatuses(request.head().getHeader(HttpHeaderNames.AUTHORIZATION))
+              .collectStatuses(request.head().getHeader(RequestHeader.AUTHORIZATION))
               .thenApplyAsync(Endpoints::createSuccess, services.workers());
       case GET_USAGE -> layouts.getUsage(context.caller(), request);
       case GET_IDENTITY ->
@@ -380,7 +378,7 @@ final class Endpoints {
   static @Nullable String findAfter(Request request) {
     String lastEventId =
         request.target().route() == Route.GET_FEED
-            ? request.head().getHeader(LAST_EVENT_HEADER)
+            ? request.head().getHeader(RequestHeader.LAST_EVENT_ID)
             : null;
     return lastEventId != null ? lastEventId : request.getParameter("after");
   }

@@ -14,7 +14,6 @@ import io.netty.util.concurrent.Future;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +31,8 @@ abstract class Exchange {
 
   /** A body that follows its head within this time needs no second authentication. */
   private static final long AUTHENTICATION_LIFETIME_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  private static final int MAX_UNCHARGED_HEAD_BYTES = 8 << 10;
 
   private enum State {
     RECEIVING,
@@ -78,6 +79,9 @@ abstract class Exchange {
 
   abstract Future<?> writeChunk(BodyStream.Chunk chunk);
 
+  /** Runs {@code action} once the socket has been offered all that is written so far. */
+  abstract void runAfterFlush(Runnable action);
+
   /** Is called when the response to a complete request has been written. */
   abstract void finishExchange();
 
@@ -108,7 +112,10 @@ abstract class Exchange {
     return state == State.DISCARDING;
   }
 
-  /** {@code contentLength} is 0 if the request declares none. */
+  /**
+   * {@code contentLength} is 0 if the request declares none. {@link #chargeIncompleteRequest} must
+   * follow, unless the request ends first.
+   */
   final void receiveHead(
       RequestHead requestHead, long contentLength, boolean hasBody, boolean expectsContinue) {
     head = requestHead;
@@ -121,8 +128,22 @@ abstract class Exchange {
     if (hasBody) {
       authenticateHead(requestHead);
     }
+    if (expectsContinue || requestHead.byteCount() > MAX_UNCHARGED_HEAD_BYTES) {
+      chargeIncompleteRequest();
+    }
     if (expectsContinue && state == State.RECEIVING) {
       writeContinue();
+    }
+  }
+
+  /** Reserves the memory of a request whose body did not arrive with its head. */
+  final void chargeIncompleteRequest() {
+    if (state == State.RECEIVING && headAuthentication != null) {
+      try {
+        reserveBody(bodyCapacity);
+      } catch (RequestException exception) {
+        refuseRequest(exception);
+      }
     }
   }
 
@@ -131,7 +152,9 @@ abstract class Exchange {
     headNanos = System.nanoTime();
     CompletableFuture<Caller> authentication = router.authenticateCaller(requestHead);
     headAuthentication = authentication;
-    if (authentication.isDone()) {
+    if (authentication.state() == java.util.concurrent.Future.State.SUCCESS) {
+      budget.setAccount(RequestContext.getAccount(authentication.resultNow()));
+    } else if (authentication.isDone()) {
       var _ = authentication.handle((caller, _) -> finishAuthentication(caller));
     } else {
       chargeAccount(BufferBudget.UNVERIFIED_ACCOUNT);
@@ -156,12 +179,8 @@ abstract class Exchange {
     budget.setAccount(account);
     if (state == State.RESPONDING) {
       budget.chargeCompleteRequest();
-    } else if (state == State.RECEIVING) {
-      try {
-        reserveBody(bodyCapacity);
-      } catch (RequestException exception) {
-        refuseRequest(exception);
-      }
+    } else {
+      chargeIncompleteRequest();
     }
   }
 
@@ -192,7 +211,7 @@ abstract class Exchange {
       budget.chargeCompleteRequest();
       suspendTimer();
       router.getOpenRequests().recordRequest();
-      RequestTrace trace = new RequestTrace(requestHead.getHeader(RequestLog.REQUEST_ID_HEADER));
+      RequestTrace trace = new RequestTrace(requestHead.getHeader(RequestHeader.REQUEST_ID));
       boolean isAuthenticationValid =
           isTokenRejected || trace.getStartNanos() - headNanos < AUTHENTICATION_LIFETIME_NANOS;
       var _ =
@@ -216,13 +235,13 @@ abstract class Exchange {
   /** Answers before the request has ended. */
   final void refuseRequest(RequestException exception) {
     RequestTrace trace =
-        new RequestTrace(head == null ? null : head.getHeader(RequestLog.REQUEST_ID_HEADER));
+        new RequestTrace(head == null ? null : head.getHeader(RequestHeader.REQUEST_ID));
     if (head != null && !isTokenRejected) {
       router.recordEarlyRefusal(head, exception);
     }
     cancelExchange();
     Response response = router.completeResponse(trace, null, exception);
-    var _ = writeWithinBudget(response.content().remaining(), () -> writeResponse(response));
+    chargeOutput(response.content().remaining(), writeResponse(response));
     if (budget.isTokenless() && exception.getCode() == ErrorCode.OVERLOADED) {
       // Its refused streams would hold memory too.
       eventLoop.execute(this::closeConnection);
@@ -284,15 +303,19 @@ abstract class Exchange {
   }
 
   private void startResponse(Response response) {
-
-    awaitWrite(writeWithinBudget(response.content().remaining(), () -> writeResponse(response)));
+    int byteCount = response.content().remaining();
+    Future<?> write = writeResponse(response);
+    if (ExchangeBudget.isSmallOutput(byteCount)) {
+      // The socket usually takes the whole response, which then needs no reservation.
+      runAfterFlush(() -> awaitWrite(byteCount, write));
+    } else {
+      awaitWrite(byteCount, write);
+    }
   }
 
   /** Output beyond the budget is still written, but is dropped unless the client takes it soon. */
-  private Future<?> writeWithinBudget(long byteCount, Supplier<Future<?>> startWrite) {
-    boolean isReserved = budget.tryReserveOutput(byteCount) == null;
-    Future<?> write = startWrite.get();
-    if (!isReserved && !write.isDone()) {
+  private void chargeOutput(long byteCount, Future<?> write) {
+    if (!write.isDone() && budget.tryReserveOutput(byteCount) != null) {
       boolean isSmall = ExchangeBudget.isSmallOutput(byteCount);
       // Small writes can follow each other quickly, and a stream's reset would be one more.
       Future<?> timeout =
@@ -304,7 +327,6 @@ abstract class Exchange {
               TimeUnit.MILLISECONDS);
       write.addListener(_ -> timeout.cancel(false));
     }
-    return write;
   }
 
   private void sendChunk(BodyStream.@Nullable Chunk chunk, @Nullable Throwable failure) {
@@ -315,19 +337,19 @@ abstract class Exchange {
       abortExchange();
     } else if (state != State.DISCARDING) {
       isLastWrite = chunk.isLast();
-      awaitWrite(
-          writeWithinBudget(
-              Objects.requireNonNull(openStream).needsChunkReservation()
-                  ? chunk.content().readableBytes()
-                  : 0,
-              () -> writeChunk(chunk)));
+      int byteCount =
+          Objects.requireNonNull(openStream).needsChunkReservation()
+              ? chunk.content().readableBytes()
+              : 0;
+      awaitWrite(byteCount, writeChunk(chunk));
     }
   }
 
-  private void awaitWrite(Future<?> write) {
+  private void awaitWrite(long byteCount, Future<?> write) {
     if (write.isDone()) {
       continueResponse(write);
-    } else {
+    } else if (state != State.DISCARDING) {
+      chargeOutput(byteCount, write);
       write.addListener(this::continueResponse);
     }
   }

@@ -18,6 +18,9 @@ final class ExchangeBudget {
   private String account = BufferBudget.TOKENLESS_ACCOUNT;
   private long requestBytes;
 
+  /** A usual exchange reserves nothing, and so need not lock its lease. */
+  private boolean mayHoldBytes;
+
   ExchangeBudget(BufferBudget.Lease lease, BooleanSupplier hasManyStreams) {
     this.lease = lease;
     this.hasManyStreams = hasManyStreams;
@@ -36,8 +39,9 @@ final class ExchangeBudget {
   void reserveRequest(long byteCount) {
     requestBytes = BufferBudget.STREAM_BYTES + byteCount;
     if (isExempt(requestBytes)) {
-      lease.releaseBytes();
+      releaseBytes();
     } else {
+      mayHoldBytes = true;
       lease.reserveRequest(account, requestBytes);
     }
   }
@@ -48,10 +52,11 @@ final class ExchangeBudget {
       return;
     }
     if (requestBytes <= BufferBudget.MAX_SMALL_BYTES) {
-      lease.releaseBytes();
+      releaseBytes();
       return;
     }
     try {
+      mayHoldBytes = true;
       lease.reserveRequest(account, requestBytes);
     } catch (RequestException _) {
       // The request cannot be refused any more, and keeps its earlier reservation.
@@ -62,8 +67,9 @@ final class ExchangeBudget {
   @Nullable RequestException tryReserveOutput(long byteCount) {
     try {
       if (isExempt(BufferBudget.STREAM_BYTES + byteCount)) {
-        lease.releaseBytes();
+        releaseBytes();
       } else {
+        mayHoldBytes = true;
         lease.reserveResponse(account, BufferBudget.STREAM_BYTES + byteCount);
       }
       return null;
@@ -73,7 +79,10 @@ final class ExchangeBudget {
   }
 
   void releaseBytes() {
-    lease.releaseBytes();
+    if (mayHoldBytes) {
+      mayHoldBytes = false;
+      lease.releaseBytes();
+    }
   }
 
   static boolean isSmallOutput(long byteCount) {

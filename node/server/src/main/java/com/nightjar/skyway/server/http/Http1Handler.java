@@ -139,12 +139,13 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
             new RequestHead(
                 request.method().name(),
                 request.uri(),
-                request.headers()::get,
+                header -> request.headers().get(header.getName()),
                 request.uri().length()
                     + RequestHead.estimateBytes(request.headers().iteratorCharSequence())),
             contentLength,
             contentLength > 0 || HttpUtil.isTransferEncodingChunked(request),
             HttpUtil.is100ContinueExpected(request));
+        current.chargeIncompleteRequest();
       }
       if (message instanceof HttpContent content) {
         current.receiveContent(content.content(), content instanceof LastHttpContent);
@@ -221,6 +222,11 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
     @Override
     Future<?> writeChunk(BodyStream.Chunk chunk) {
       return context.channel().writeAndFlush(Http1Responses.createMessage(chunk));
+    }
+
+    @Override
+    void runAfterFlush(Runnable action) {
+      action.run();
     }
 
     @Override

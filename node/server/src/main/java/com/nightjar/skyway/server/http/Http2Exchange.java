@@ -4,17 +4,13 @@ import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.server.limits.BufferBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
-import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
-import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.util.concurrent.Future;
-import java.util.Map;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** One stream of an {@link Http2Session}. */
@@ -32,31 +28,34 @@ final class Http2Exchange extends Exchange {
   private boolean hasRequestEnded;
   private boolean hasResponseEnded;
 
-  Http2Exchange(Http2Session session, int streamId, Http2Headers headers) {
+  Http2Exchange(Http2Session session, int streamId, Http2Fields fields) {
     super(
         session.router,
         session.context.channel(),
-        HttpMethod.HEAD.asciiName().contentEquals(headers.method()));
+        "HEAD".equals(fields.findValue(RequestHeader.METHOD)));
     this.session = session;
     this.streamId = streamId;
     window = session.flowController.createWindow(streamId);
   }
 
-  void receiveHeaders(Http2Headers headers, boolean hasBody) throws Http2Exception {
-    CharSequence method = headers.method();
+  void receiveHeaders(Http2Fields fields, boolean hasBody) throws Http2Exception {
+    String method = fields.findValue(RequestHeader.METHOD);
     // CONNECT has no path.
-    CharSequence target = headers.path() instanceof CharSequence path ? path : headers.authority();
+    String target =
+        fields.findValue(RequestHeader.PATH) instanceof String path
+            ? path
+            : fields.findValue(RequestHeader.AUTHORITY);
     if (method == null || target == null) {
       throw createProtocolError("the request lacks :method or :path");
     }
-    try {
-      contentLength =
-          HttpUtil.normalizeAndGetContentLength(
-              headers.getAll(HttpHeaderNames.CONTENT_LENGTH), false, true);
-    } catch (IllegalArgumentException _) {
-      throw createProtocolError("content-length is not one non-negative integer");
+    if (fields.findValue(RequestHeader.CONTENT_LENGTH) instanceof String length) {
+      try {
+        contentLength = HttpUtil.normalizeAndGetContentLength(List.of(length), false, true);
+      } catch (IllegalArgumentException _) {
+        throw createProtocolError("content-length is not one non-negative integer");
+      }
     }
-    if (measureHeaders(headers) > ConnectionInitializer.MAX_HEADER_BYTES) {
+    if (fields.getByteCount() > ConnectionInitializer.MAX_HEADER_BYTES) {
       refuseRequest(
           RequestException.createInvalid(
               "the request's headers exceed the limit of %d bytes",
@@ -64,14 +63,10 @@ final class Http2Exchange extends Exchange {
       return;
     }
     receiveHead(
-        new RequestHead(
-            method.toString(),
-            target.toString(),
-            headers::get,
-            RequestHead.estimateBytes(headers.iterator())),
+        new RequestHead(method, target, fields, fields.estimateMemoryBytes()),
         Math.max(contentLength, 0),
         hasBody,
-        headers.contains(HttpHeaderNames.EXPECT, HttpHeaderValues.CONTINUE, true));
+        HttpHeaderValues.CONTINUE.contentEqualsIgnoreCase(fields.findValue(RequestHeader.EXPECT)));
   }
 
   void receiveData(ByteBuf data, int padding, boolean isLast) throws Http2Exception {
@@ -104,7 +99,7 @@ final class Http2Exchange extends Exchange {
 
   @Override
   void writeContinue() {
-    session.output.writeHeaders(streamId, createHeaders(HttpResponseStatus.CONTINUE), false);
+    session.output.writeHeaders(streamId, HttpResponseStatus.CONTINUE.code(), null, false);
   }
 
   @Override
@@ -112,15 +107,9 @@ final class Http2Exchange extends Exchange {
     if (!isTokenless()) {
       session.enlargeHeaderTable();
     }
-    Http2Headers headers = createHeaders(HttpResponseStatus.valueOf(response.status()));
-    headers.add(HttpHeaderNames.CONTENT_TYPE, response.contentType());
-    response.extraHeaders().forEach(header -> headers.add(header.name(), header.value()));
-    boolean isComplete = response.stream() == null;
-    if (isComplete) {
-      headers.addInt(HttpHeaderNames.CONTENT_LENGTH, response.content().remaining());
-    }
     boolean hasContent = !isHeadMethod && response.content().hasRemaining();
-    session.output.writeHeaders(streamId, headers, isComplete && !hasContent);
+    session.output.writeHeaders(
+        streamId, response.status(), response, response.stream() == null && !hasContent);
     Future<?> write =
         hasContent
             ? window.writeData(Unpooled.wrappedBuffer(response.content()), true)
@@ -134,6 +123,11 @@ final class Http2Exchange extends Exchange {
   @Override
   Future<?> writeChunk(BodyStream.Chunk chunk) {
     return window.writeData(chunk.content(), chunk.isLast());
+  }
+
+  @Override
+  void runAfterFlush(Runnable action) {
+    session.output.runAfterBatch(action);
   }
 
   @Override
@@ -168,19 +162,6 @@ final class Http2Exchange extends Exchange {
   void resumeTimer() {
     isTimerSuspended = false;
     progressNanos = System.nanoTime();
-  }
-
-  static Http2Headers createHeaders(HttpResponseStatus status) {
-    return new DefaultHttp2Headers(false, 2).status(status.codeAsText());
-  }
-
-  /** Returns the size as RFC 9113, 6.5.2 counts it. */
-  private static int measureHeaders(Http2Headers headers) {
-    int byteCount = 0;
-    for (Map.Entry<CharSequence, CharSequence> field : headers) {
-      byteCount += field.getKey().length() + field.getValue().length() + 32;
-    }
-    return byteCount;
   }
 
   private void closeIfEnded() {

@@ -6,7 +6,6 @@ import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.http2.DefaultHttp2FrameReader;
-import io.netty.handler.codec.http2.DefaultHttp2HeadersDecoder;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
 import java.util.List;
@@ -15,22 +14,20 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Passes the frames after the client's preface, and the channel's events, to an {@link
- * Http2Session}. Netty parses frames and HPACK. Its connection handler is not used, because of the
+ * Http2Session}. Netty parses the frames. Its connection handler is not used, because of the
  * objects that it creates for each stream and each written frame.
  */
 final class Http2Handler extends ByteToMessageDecoder {
-  /** The library refuses larger headers itself, without the documented status. */
-  private static final int MAX_DECODED_HEADER_BYTES = 64 << 10;
-
-  private final DefaultHttp2HeadersDecoder decoder =
-      new DefaultHttp2HeadersDecoder(true, MAX_DECODED_HEADER_BYTES);
-  private final DefaultHttp2FrameReader reader = new DefaultHttp2FrameReader(decoder);
+  private final HpackDecoder decoder;
+  private final DefaultHttp2FrameReader reader;
   private final Router router;
   private final IdleTimeout connectionTimeout;
   private @Nullable Http2Session session;
   private boolean isClosing;
 
-  Http2Handler(Router router, IdleTimeout connectionTimeout) {
+  Http2Handler(Router router, HpackTokenCache tokens, IdleTimeout connectionTimeout) {
+    decoder = new HpackDecoder(tokens);
+    reader = new DefaultHttp2FrameReader(decoder);
     this.router = router;
     this.connectionTimeout = connectionTimeout;
   }
@@ -85,6 +82,7 @@ final class Http2Handler extends ByteToMessageDecoder {
     } catch (Http2Exception.StreamException exception) {
       getSession().resetStream(exception);
     }
+    getSession().chargeNewestStream();
   }
 
   private void sendLastGoAway(Http2Error error, String message) {

@@ -4,17 +4,15 @@ import com.nightjar.skyway.server.service.Sockets;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http2.DefaultHttp2HeadersEncoder;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Error;
-import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2Flags;
 import io.netty.handler.codec.http2.Http2FrameTypes;
-import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.util.concurrent.Future;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * verdicts shares one promise, TLS record and system call. It is confined to the event loop.
  */
 final class Http2Output {
-  private static final int INITIAL_BATCH_BYTES = 4 << 10;
+  private static final int MIN_BATCH_BYTES = 4 << 10;
+  private static final int MAX_INITIAL_BATCH_BYTES = 32 << 10;
 
   /**
    * Only DATA waits for the socket. This bounds the other frames to a client that does not read.
@@ -33,14 +32,12 @@ final class Http2Output {
   private final ChannelHandlerContext context;
   private final Runnable batchListener;
 
-  /** Lengths and request ids rarely repeat, and would evict the other entries of the table. */
-  private final DefaultHttp2HeadersEncoder encoder =
-      new DefaultHttp2HeadersEncoder((name, _) ->
-          HttpHeaderNames.CONTENT_LENGTH.contentEquals(name)
-              || RequestLog.REQUEST_ID_HEADER.contentEquals(name));
+  private final HpackEncoder encoder = new HpackEncoder();
 
+  private List<Runnable> batchActions = new ArrayList<>();
   private @Nullable ByteBuf batch;
   private @Nullable ChannelPromise batchPromise;
+  private int lastBatchBytes;
   private int batchEndCount;
   private int unsentEndCount;
 
@@ -53,8 +50,8 @@ final class Http2Output {
     this.batchListener = batchListener;
   }
 
-  void setHeaderTableBytes(long byteCount) throws Http2Exception {
-    encoder.maxHeaderTableSize(Math.min(byteCount, Http2CodecUtil.DEFAULT_HEADER_TABLE_SIZE));
+  void setHeaderTableBytes(long byteCount) {
+    encoder.setMaxTableBytes(byteCount);
   }
 
   /** Returns how many streams end in batches that the socket has not wholly taken. */
@@ -72,16 +69,21 @@ final class Http2Output {
     return Objects.requireNonNull(batchPromise);
   }
 
-  /** {@code headers} must fit in one frame. */
-  void writeHeaders(int streamId, Http2Headers headers, boolean isLast) {
+  /** Runs {@code action} once the socket has been offered every frame so far. */
+  void runAfterBatch(Runnable action) {
+    openBatch();
+    batchActions.add(action);
+  }
+
+  /** Writes {@code status}, and the headers of {@code response}, which must fit in one frame. */
+  void writeHeaders(int streamId, int status, @Nullable Response response, boolean isLast) {
     int flags = Http2Flags.END_HEADERS | (isLast ? Http2Flags.END_STREAM : 0);
     ByteBuf buffer = startFrame(Http2FrameTypes.HEADERS, flags, streamId, 0);
     batchEndCount += isLast ? 1 : 0;
     int blockIndex = buffer.writerIndex();
-    try {
-      encoder.encodeHeaders(streamId, headers, buffer);
-    } catch (Http2Exception exception) {
-      context.fireExceptionCaught(exception);
+    encoder.writeStatus(status, buffer);
+    if (response != null) {
+      encoder.writeHeaders(response, buffer);
     }
     buffer.setMedium(
         blockIndex - Http2CodecUtil.FRAME_HEADER_LENGTH, buffer.writerIndex() - blockIndex);
@@ -137,7 +139,11 @@ final class Http2Output {
     if (batch == null) {
       context.executor().execute(this::sendBatch);
       batchPromise = context.newPromise();
-      batch = context.alloc().directBuffer(INITIAL_BATCH_BYTES);
+      batch =
+          context
+              .alloc()
+              .directBuffer(
+                  Math.clamp(2L * lastBatchBytes, MIN_BATCH_BYTES, MAX_INITIAL_BATCH_BYTES));
     }
     return batch;
   }
@@ -148,10 +154,15 @@ final class Http2Output {
       return;
     }
     batch = null;
+    lastBatchBytes = frames.readableBytes();
+    // The write's listeners and these actions may open or even send the next batch.
+    List<Runnable> actions = batchActions;
+    batchActions = new ArrayList<>(actions.size());
     int endCount = batchEndCount;
     batchEndCount = 0;
     unsentEndCount += endCount;
     context.writeAndFlush(frames, batchPromise).addListener(_ -> unsentEndCount -= endCount);
+    actions.forEach(Runnable::run);
     if (context.channel().isActive()
         && context.channel().bytesBeforeWritable() > MAX_UNSENT_BYTES) {
       Sockets.closeSocket(context.channel());

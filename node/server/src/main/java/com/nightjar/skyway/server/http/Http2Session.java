@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http2.DefaultHttp2HeadersDecoder;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
@@ -42,9 +41,13 @@ final class Http2Session extends Http2FrameAdapter {
   final Router router;
   final Http2Output output;
   final Http2FlowController flowController;
-  private final DefaultHttp2HeadersDecoder decoder;
+  private final HpackDecoder decoder;
   private final IdleTimeout connectionTimeout;
   private final Map<Integer, Http2Exchange> exchangeByStreamId = new HashMap<>();
+
+  /** The newest stream, until its head is charged. Its body is usually the next frame. */
+  private @Nullable Http2Exchange unchargedExchange;
+
   private int lastStreamId;
 
   /** The highest stream id that the latest GOAWAY permits. */
@@ -59,7 +62,7 @@ final class Http2Session extends Http2FrameAdapter {
   Http2Session(
       ChannelHandlerContext context,
       Router router,
-      DefaultHttp2HeadersDecoder decoder,
+      HpackDecoder decoder,
       IdleTimeout connectionTimeout) {
     this.context = context;
     this.router = router;
@@ -70,7 +73,7 @@ final class Http2Session extends Http2FrameAdapter {
     output.writeSettings(
         new Http2Settings()
             .maxConcurrentStreams(MAX_STREAM_COUNT)
-            .maxHeaderListSize(decoder.maxHeaderListSize())
+            .maxHeaderListSize(HpackDecoder.MAX_DECODED_BYTES)
             .initialWindowSize(STREAM_WINDOW_BYTES));
     output.writeWindowUpdate(
         Http2CodecUtil.CONNECTION_STREAM_ID,
@@ -84,17 +87,13 @@ final class Http2Session extends Http2FrameAdapter {
     return exchangeByStreamId.size() > MAX_EXEMPT_STREAM_COUNT;
   }
 
-  /** A full table can take 200 kB, so only a client with a valid token gets the large one. */
+  /** A full table can take 300 kB, so only a client with a valid token gets the large one. */
   void enlargeHeaderTable() {
     if (hasLargeHeaderTable) {
       return;
     }
     hasLargeHeaderTable = true;
-    try {
-      decoder.maxHeaderTableSize(HEADER_TABLE_BYTES);
-    } catch (Http2Exception exception) {
-      throw new IllegalStateException(exception);
-    }
+    decoder.permitTableBytes(HEADER_TABLE_BYTES);
     output.writeSettings(new Http2Settings().headerTableSize(HEADER_TABLE_BYTES));
   }
 
@@ -121,6 +120,14 @@ final class Http2Session extends Http2FrameAdapter {
     return true;
   }
 
+  /** Must follow the last frame of each read. */
+  void chargeNewestStream() {
+    if (unchargedExchange != null) {
+      unchargedExchange.chargeIncompleteRequest();
+      unchargedExchange = null;
+    }
+  }
+
   void closeAllStreams() {
     List.copyOf(exchangeByStreamId.keySet()).forEach(this::closeStream);
   }
@@ -132,9 +139,7 @@ final class Http2Session extends Http2FrameAdapter {
       lastStreamId = streamId;
       if (exception instanceof Http2Exception.HeaderListSizeException) {
         output.writeHeaders(
-            streamId,
-            Http2Exchange.createHeaders(HttpResponseStatus.REQUEST_HEADER_FIELDS_TOO_LARGE),
-            true);
+            streamId, HttpResponseStatus.REQUEST_HEADER_FIELDS_TOO_LARGE.code(), null, true);
       }
     }
     closeStream(streamId);
@@ -163,9 +168,10 @@ final class Http2Session extends Http2FrameAdapter {
       int padding,
       boolean isLast)
       throws Http2Exception {
+    Http2Fields fields = decoder.takeFields();
     if (streamId % 2 == 1 && streamId > lastStreamId) {
       lastStreamId = streamId;
-      openStream(streamId, headers, !isLast);
+      openStream(streamId, fields, !isLast);
     } else if (findExchange(streamId) == null || !isLast) {
       throw Http2Exception.streamError(
           streamId, Http2Error.PROTOCOL_ERROR, "HEADERS neither opens nor ends a stream");
@@ -251,8 +257,8 @@ final class Http2Session extends Http2FrameAdapter {
     flowController.sendPendingFrames();
   }
 
-  private void openStream(int streamId, Http2Headers headers, boolean hasBody)
-      throws Http2Exception {
+  private void openStream(int streamId, Http2Fields fields, boolean hasBody) throws Http2Exception {
+    chargeNewestStream();
     // The client may have read the end of a stream whose batch is only partly written.
     if (streamId > maxStreamId
         || exchangeByStreamId.size() - Math.min(output.getUnsentEndCount(), MAX_STREAM_COUNT)
@@ -260,11 +266,12 @@ final class Http2Session extends Http2FrameAdapter {
       throw Http2Exception.streamError(
           streamId, Http2Error.REFUSED_STREAM, "the connection takes no more streams");
     }
-    Http2Exchange exchange = new Http2Exchange(this, streamId, headers);
+    Http2Exchange exchange = new Http2Exchange(this, streamId, fields);
     exchangeByStreamId.put(streamId, exchange);
     connectionTimeout.suspendTimer();
     scheduleCheck();
-    exchange.receiveHeaders(headers, hasBody);
+    exchange.receiveHeaders(fields, hasBody);
+    unchargedExchange = exchange;
   }
 
   /** Returns null for a closed stream, whose frames may have crossed its reset. */

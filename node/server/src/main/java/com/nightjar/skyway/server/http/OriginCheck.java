@@ -2,33 +2,29 @@ package com.nightjar.skyway.server.http;
 
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.RequestException;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.util.AsciiString;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.util.List;
 
 /** An insecure cluster has no token to keep the pages of other sites from filing plans. */
 final class OriginCheck {
-  private static final AsciiString FETCH_SITE_HEADER = AsciiString.cached("sec-fetch-site");
-  private static final AsciiString AUTHORITY_HEADER = AsciiString.cached(":authority");
 
   /** A page cannot set any of them without a preflight request, which the API never allows. */
-  private static final List<AsciiString> HOST_HEADERS =
-      List.of(HttpHeaderNames.HOST, AUTHORITY_HEADER, AsciiString.cached("x-forwarded-host"));
+  private static final List<RequestHeader> HOST_HEADERS =
+      List.of(RequestHeader.HOST, RequestHeader.AUTHORITY, RequestHeader.FORWARDED_HOST);
 
   private OriginCheck() {}
 
   /** Raises {@link RequestException} for a browser's request from another origin. */
   static void requireSameOrigin(RequestHead head) {
-    String fetchSite = head.getHeader(FETCH_SITE_HEADER);
+    String fetchSite = head.getHeader(RequestHeader.FETCH_SITE);
     if (fetchSite != null && fetchSite.endsWith("-site")) {
       throw new RequestException(
           ErrorCode.FORBIDDEN,
           "Sec-Fetch-Site is \"%.32s\", expected same-origin".formatted(fetchSite));
     }
     // A browser sends Sec-Fetch-Site only to HTTPS and loopback addresses.
-    String origin = head.getHeader(HttpHeaderNames.ORIGIN);
+    String origin = head.getHeader(RequestHeader.ORIGIN);
     if (fetchSite == null && origin != null) {
       String authority = origin.substring(origin.lastIndexOf('/') + 1);
       if (HOST_HEADERS.stream().map(head::getHeader).noneMatch(authority::equalsIgnoreCase)) {
@@ -45,11 +41,11 @@ final class OriginCheck {
    * node's loopback address. A proxy marks its requests with Via, which a page cannot set.
    */
   static void requireLocalHost(RequestHead head) {
-    String authority = head.getHeader(AUTHORITY_HEADER);
+    String authority = head.getHeader(RequestHeader.AUTHORITY);
     if (authority == null) {
-      authority = head.getHeader(HttpHeaderNames.HOST);
+      authority = head.getHeader(RequestHeader.HOST);
     }
-    if (authority == null || head.getHeader(HttpHeaderNames.VIA) != null) {
+    if (authority == null || head.getHeader(RequestHeader.VIA) != null) {
       return;
     }
     int portIndex = authority.indexOf(':', authority.indexOf(']') + 1);

@@ -1,6 +1,5 @@
 package com.nightjar.skyway.server.http;
 
-import io.netty.util.AsciiString;
 import java.util.Iterator;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -10,12 +9,12 @@ import org.jspecify.annotations.Nullable;
  * in memory.
  */
 record RequestHead(String method, String target, HeaderLookup headers, int byteCount) {
-  private static final int HEADER_OVERHEAD_BYTES = 96;
+  static final int HEADER_OVERHEAD_BYTES = 96;
 
-  /** Finds the first value of a header, by its lower-case name. */
+  /** Finds the first value of a header. */
   @FunctionalInterface
   interface HeaderLookup {
-    @Nullable CharSequence findValue(AsciiString name);
+    @Nullable String findValue(RequestHeader header);
   }
 
   static int estimateBytes(Iterator<Map.Entry<CharSequence, CharSequence>> fields) {
@@ -32,8 +31,7 @@ record RequestHead(String method, String target, HeaderLookup headers, int byteC
     return method.equals("HEAD") ? "GET" : method;
   }
 
-  @Nullable String getHeader(AsciiString name) {
-    CharSequence value = headers.findValue(name);
-    return value == null ? null : value.toString();
+  @Nullable String getHeader(RequestHeader header) {
+    return headers.findValue(header);
   }
 }

@@ -1,6 +1,5 @@
 package com.nightjar.skyway.server.http;
 
-import io.netty.util.AsciiString;
 import java.util.HexFormat;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -13,8 +12,6 @@ import org.slf4j.Logger;
  * id, or a generated one if it is slow or an error. It is thread-safe.
  */
 final class RequestLog {
-  static final AsciiString REQUEST_ID_HEADER = AsciiString.cached("x-request-id");
-
   private static final Pattern VALID_REQUEST_ID = Pattern.compile("[\\w.:=+/-]{1,128}");
   private static final long SLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -40,7 +37,7 @@ final class RequestLog {
     if (isSlow) {
       logSlowRequest(trace, requestId, response.status());
     }
-    return response.addHeader(REQUEST_ID_HEADER, requestId);
+    return response.addHeader(RequestHeader.REQUEST_ID.getName(), requestId);
   }
 
   private void logSlowRequest(RequestTrace trace, String requestId, int status) {

@@ -34,10 +34,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds a request's endpoint and caller, and turns failures into responses. It is thread-safe. */
 final class Router {
-  private static final AsciiString SESSION_HEADER = AsciiString.cached("skyway-session");
-
   private static final AsciiString STEERING_HEADER = AsciiString.cached(Steering.HEADER_NAME);
-  private static final AsciiString DEADLINE_HEADER = AsciiString.cached("skyway-deadline");
   private static final AsciiString TIME_HEADER = AsciiString.cached("skyway-time");
   private static final int RECENT_TARGET_COUNT = 256;
 
@@ -86,7 +83,7 @@ final class Router {
       return services
           .refusals()
           .authenticateCaller(
-              head.getHeader(HttpHeaderNames.AUTHORIZATION),
+              head.getHeader(RequestHeader.AUTHORIZATION),
               parseSession(head),
               findTarget(head) instanceof Target target && target.permitsSuspended());
     } catch (RequestException exception) {
@@ -95,7 +92,8 @@ final class Router {
   }
 
   private static long parseSession(RequestHead head) {
-    return RequestContext.parseSession("Skyway-Session", head.getHeader(SESSION_HEADER));
+    return RequestContext.parseSession(
+        "Skyway-Session", head.getHeader(RequestHeader.SKYWAY_SESSION));
   }
 
   /**
@@ -166,7 +164,7 @@ final class Router {
   void recordEarlyRefusal(RequestHead head, Throwable refusal) {
     String path = new QueryStringDecoder(head.target()).rawPath();
     if (findRoute(head.getRouteMethod(), path) instanceof Route route && route.isSubmission()) {
-      String header = head.getHeader(HttpHeaderNames.AUTHORIZATION);
+      String header = head.getHeader(RequestHeader.AUTHORIZATION);
       services.submissions().recordEarlyRefusal(services.refusals().verifyToken(header), refusal);
     }
   }
@@ -257,7 +255,8 @@ final class Router {
   }
 
   private WriteAttempt startWrite(RequestHead head, RequestTrace trace) {
-    Long deadlineMillis = DeadlineService.parseDeadline(head.getHeader(DEADLINE_HEADER));
+    Long deadlineMillis =
+        DeadlineService.parseDeadline(head.getHeader(RequestHeader.SKYWAY_DEADLINE));
     if (deadlineMillis != null) {
       trace.recordDeadline();
     }

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -78,17 +79,19 @@ public final class RefusalGuard {
   public CompletableFuture<Caller> authenticateCaller(
       @Nullable String header, long session, boolean permitsSuspended) {
     long version = replica.getConfiguration().getVersion();
-    return authenticator
-        .authenticateCaller(header, permitsSuspended)
-        .exceptionallyCompose(failure ->
-            confirmRefusal(
-                failure,
-                BufferBudget.TOKENLESS_ACCOUNT,
-                session,
-                refusal ->
-                    replica.getConfiguration().getVersion() == version
-                        ? CompletableFuture.failedFuture(refusal)
-                        : authenticator.authenticateCaller(header, permitsSuspended)));
+    CompletableFuture<Caller> caller = authenticator.authenticateCaller(header, permitsSuspended);
+    if (caller.state() == Future.State.SUCCESS) {
+      return caller;
+    }
+    return caller.exceptionallyCompose(failure ->
+        confirmRefusal(
+            failure,
+            BufferBudget.TOKENLESS_ACCOUNT,
+            session,
+            refusal ->
+                replica.getConfiguration().getVersion() == version
+                    ? CompletableFuture.failedFuture(refusal)
+                    : authenticator.authenticateCaller(header, permitsSuspended)));
   }
 
   /** Checks {@code header} against the local configuration, and permits a suspended operator. */

@@ -5,6 +5,12 @@ final class AppendPolicy {
   private static final long MAX_UNCOMMITTED_BYTES = 16 << 20;
   private static final long MAX_FORWARD_OVERDUE_MICROS = 150_000;
 
+  /** How long an entry waits for the takeover that discards it. */
+  private static final long TAKEOVER_MICROS = 300_000;
+
+  /** How long a member may take to read the frames that arrived during its stall. */
+  private static final long FRAME_BACKLOG_MICROS = 10_000;
+
   private final MemberState member;
   private final MemberClock clock;
   private final PeerGroup peers;
@@ -12,7 +18,11 @@ final class AppendPolicy {
   private final StreamLeader ownLeader;
   private final LogWriter writer;
   private final AppendBudget budget;
+  private final TakeoverPredictor takeovers;
   private int forwardTarget;
+  private int livePeerMask;
+  private int promptPeerMask;
+  private int silentPeerMask;
 
   AppendPolicy(
       MemberState member,
@@ -21,7 +31,8 @@ final class AppendPolicy {
       PeerHealth health,
       StreamLeader ownLeader,
       LogWriter writer,
-      AppendBudget budget) {
+      AppendBudget budget,
+      TakeoverPredictor takeovers) {
     this.member = member;
     this.clock = clock;
     this.peers = peers;
@@ -29,6 +40,22 @@ final class AppendPolicy {
     this.ownLeader = ownLeader;
     this.writer = writer;
     this.budget = budget;
+    this.takeovers = takeovers;
+  }
+
+  /** Adopts the peers' health, unless this member's own stall makes them all seem late. */
+  void refreshTargets() {
+    if (takeovers.getStallMicrosAfter(clock.getNowMicros() - FRAME_BACKLOG_MICROS) == 0) {
+      livePeerMask = health.getLivePeerMask();
+      promptPeerMask = health.getLowLagMask();
+      silentPeerMask = health.getSilentMask();
+    }
+  }
+
+  /** See {@link Replicator#isPeerSilent}. */
+  boolean isPeerSilent(int peer) {
+    return MemberMasks.containsMember(silentPeerMask, peer)
+        && Integer.bitCount(silentPeerMask) <= member.getFaultLimit();
   }
 
   boolean isOwnStreamOpen() {
@@ -48,7 +75,10 @@ final class AppendPolicy {
   long getAppendLeadMicros() {
     long leadMicros =
         Positions.getMicros(ownLeader.getLowestAppendPosition()) - clock.getSteeredMicros();
-    return canAppend() ? Math.clamp(leadMicros, 0, LinkReport.NO_APPEND - 1) : LinkReport.NO_APPEND;
+    long minMicros = takeovers.isTakeoverLikely() ? TAKEOVER_MICROS : 0;
+    return canAppend()
+        ? Math.clamp(leadMicros, minMicros, LinkReport.NO_APPEND - 1)
+        : LinkReport.NO_APPEND;
   }
 
   /** See {@link LinkReport#hasLinkBacklog}. */
@@ -76,10 +106,10 @@ final class AppendPolicy {
     for (PeerLink link : peers.getLinks()) {
       LinkReport report = link.getReport().link();
       if (report.appendLeadMicros() < LinkReport.NO_APPEND
-          && health.isLive(link.peer)
+          && MemberMasks.containsMember(livePeerMask, link.peer)
           && canForward(link, ownLeadMicros < LinkReport.NO_APPEND)) {
         // A peer whose frames are overdue has probably stalled or failed.
-        boolean isPrompt = MemberMasks.containsMember(health.getLowLagMask(), link.peer);
+        boolean isPrompt = MemberMasks.containsMember(promptPeerMask, link.peer);
         long verdictMicros =
             link.delay.getMinRoundTripMicros() / 2
                 + link.backlog.getMicros()
@@ -116,7 +146,9 @@ final class AppendPolicy {
   /** A forwarded proposal also returns as an entry, so it avoids a link that may be filling. */
   private boolean canForward(PeerLink link, boolean canAppendLocally) {
     long latenessMicros =
-        link.getEchoLatenessMicros(clock.getNowMicros()) - link.backlog.getMicros();
+        link.getEchoLatenessMicros(clock.getNowMicros())
+            - link.backlog.getMicros()
+            - takeovers.getStallMicrosAfter(link.getEchoedMicros());
     if (link.backlog.getAppendBytes() <= 0) {
       return false;
     }

@@ -30,6 +30,7 @@ final class GroupReplicator implements Replicator {
   private final FenceController fences;
   private final WatermarkLead leads;
   private final AppendBudget budget;
+  private final TakeoverPredictor takeovers;
   private final AppendPolicy appends;
   private final LeadershipPolicy policy;
   private final RelaySelector relays;
@@ -70,7 +71,8 @@ final class GroupReplicator implements Replicator {
     fences = new FenceController(member, streams, votes, detector);
     leads = new WatermarkLead(member, clock, peers, health);
     budget = new AppendBudget(member, clock, peers);
-    appends = new AppendPolicy(member, clock, peers, health, ownLeader, writer, budget);
+    takeovers = new TakeoverPredictor(member, clock, peers, ownLeader);
+    appends = new AppendPolicy(member, clock, peers, health, ownLeader, writer, budget, takeovers);
     policy = new LeadershipPolicy(member, clock, health, detector, catchUp);
     relays = new RelaySelector(member, peers, health, streams);
     decoder = new FrameCodec(member.memberCount);
@@ -215,6 +217,8 @@ final class GroupReplicator implements Replicator {
     resumption.updateRecord();
     proxies.acquireProxies();
     fences.advanceFences();
+    takeovers.refreshPrediction();
+    appends.refreshTargets();
     detector.refreshSuspicion();
     relays.refreshRelays();
     requestEntries();
@@ -312,6 +316,7 @@ final class GroupReplicator implements Replicator {
   @Override
   public int selectAppendingMember(boolean mayAppendLocally) {
     clock.updateNow();
+    takeovers.detectStall();
     return appends.selectAppendingMember(mayAppendLocally);
   }
 
@@ -389,6 +394,16 @@ final class GroupReplicator implements Replicator {
   }
 
   @Override
+  public boolean isPeerSilent(int peer) {
+    return appends.isPeerSilent(peer);
+  }
+
+  @Override
+  public long getEchoAgeMicros(int peer) {
+    return clock.getNowMicros() - peers.getLink(peer).getEchoedMicros();
+  }
+
+  @Override
   public boolean isPeerReachable(int peer) {
     return peers.getLink(peer).isReachable(clock.getNowMicros());
   }
@@ -432,6 +447,7 @@ final class GroupReplicator implements Replicator {
   /** Precedes every step that can count or send a vote. */
   private void startStep() {
     clock.updateNow();
+    takeovers.detectStall();
     if (resumption.pollPause()) {
       recovery.startRecovery();
     }

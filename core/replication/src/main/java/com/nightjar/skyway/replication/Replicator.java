@@ -181,6 +181,12 @@ public interface Replicator {
   /** Returns whether {@code peer} votes and was heard from recently, directly. */
   boolean isPeerLive(int peer);
 
+  /** Returns whether {@code peer} is one of a minority whose frames are late enough for a fence. */
+  boolean isPeerSilent(int peer);
+
+  /** Returns how long ago this member sent the last frame that {@code peer} has answered. */
+  long getEchoAgeMicros(int peer);
+
   /** Returns whether frames have recently passed to and from {@code peer}, voting or not. */
   boolean isPeerReachable(int peer);
 

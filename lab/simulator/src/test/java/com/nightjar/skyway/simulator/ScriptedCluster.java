@@ -19,6 +19,7 @@ import com.nightjar.skyway.replica.Submission;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** A started simulation without random faults, for tests that script a schedule. */
@@ -39,9 +40,14 @@ final class ScriptedCluster {
   }
 
   ScriptedCluster(SimulationConfig config) {
+    this(config, _ -> {});
+  }
+
+  ScriptedCluster(SimulationConfig config, Consumer<SimulatedNetwork> configureNetwork) {
     simulator = new Simulator(config);
     cluster = simulator.getCluster();
     loop = cluster.getLoop();
+    configureNetwork.accept(cluster.getNetwork());
     simulator.startCluster();
     loop.runFor(3 * SECOND_MICROS);
   }

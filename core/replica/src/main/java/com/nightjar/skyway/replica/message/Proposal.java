@@ -38,10 +38,13 @@ public record Proposal(
 
   /** Returns the proposal as {@code region} stamps it, with all parts in that region's streams. */
   public Proposal forwardTo(int region, Topology topology) {
-    Proposal moved =
-        replacePartNodes(node -> topology.getNodeIndex(topology.getShard(node), region));
+    return replacePartNodes(node -> topology.getNodeIndex(topology.getShard(node), region))
+        .consumeForward();
+  }
+
+  public Proposal consumeForward() {
     return new Proposal(
-        moved.payload, after, until, expiryMicros, Math.max(0, remainingForwardCount - 1));
+        payload, after, until, expiryMicros, Math.max(0, remainingForwardCount - 1));
   }
 
   public Proposal withClockOffset(long offsetMicros) {

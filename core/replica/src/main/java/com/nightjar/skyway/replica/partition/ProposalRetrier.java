@@ -69,16 +69,19 @@ final class ProposalRetrier {
 
   void proposePlan(PendingPlan plan, long nowMicros) {
     PartitionRequest.Submit submit = plan.submit;
+    int[] partNodes = choosePartNodes(submit.zones());
     // Every other retry stays here, or at least keeps its other shards' part nodes, so that a
-    // failed node in the forwarding target's region cannot block the plan.
-    int forwardCount = plan.proposalCount % 2 == 0 ? MAX_FORWARD_COUNT : 0;
+    // failed node in the forwarding target's region cannot block the plan. The first retry usually
+    // follows a takeover, after which this node's stream is closed far ahead.
+    boolean mayForward =
+        plan.proposalCount % 2 == 0 || (plan.proposalCount == 1 && partNodes.length == 0);
     Proposal proposal =
         new Proposal(
-            new EntryPayload(submit.plan(), submit.zones(), choosePartNodes(submit.zones())),
+            new EntryPayload(submit.plan(), submit.zones(), partNodes),
             submit.after(),
             submit.until(),
             submit.expiryMicros(),
-            forwardCount);
+            mayForward ? MAX_FORWARD_COUNT : 0);
     plan.proposalCount++;
     plan.openProposals.add(proposal);
     plan.lastProposalMicros = nowMicros;

@@ -81,6 +81,7 @@ final class EventPublisher implements ReplicationListener<EventPublisher.EntryHa
   private final IntervalTimer idleTimer = new IntervalTimer(IDLE_INTERVAL_MICROS);
 
   private long lastEntryId;
+  private int forwardTargetMask;
 
   EventPublisher(ReplicaConfig config, NodeEnvironment environment, StatusRegistry registry) {
     shardMap = config.shardMap();
@@ -95,6 +96,11 @@ final class EventPublisher implements ReplicationListener<EventPublisher.EntryHa
         Arrays.stream(layout.listPartitions())
             .mapToObj(partition -> new EventQueue(partition, watermarks.length))
             .toList();
+  }
+
+  /** Treats the commits of the streams in {@code mask} like those of this node's stream. */
+  void setForwardTargets(int mask) {
+    forwardTargetMask = mask;
   }
 
   void publishEvents(boolean isFlush) {
@@ -172,7 +178,7 @@ final class EventPublisher implements ReplicationListener<EventPublisher.EntryHa
       EventQueue queue = handle.queues().get(index);
       queue.events.add(event);
       queue.isAwaited |= handle.isAwaited();
-      if (handle.stream() == ownStream) {
+      if (handle.stream() == ownStream || (forwardTargetMask & 1 << handle.stream()) != 0) {
         queue.isUrgent = true;
         queue.awaitedPosition = Math.max(queue.awaitedPosition, handle.position());
       }

@@ -158,8 +158,8 @@ final class AttemptApplier {
       directory.history.addIndexRecord(
           IndexRecordCodec.finishRecord(
               plan, directory.plans.getOperatorHash(attempt.handle), attempt.packedFootprint));
-      if (plan.verdict().status() == Status.ADMITTED) {
-        directory.history.addZoneHint(attempt.zoneHint);
+      if (attempt.zoneDays != null && plan.verdict().status() == Status.ADMITTED) {
+        directory.history.addZoneDays(attempt.zoneDays);
       }
     }
     directory.attempts.setAttempt(attempt.handle, null);

@@ -109,7 +109,7 @@ final class AttemptIndexer {
                 mayHaveOwnNetworkZone(attempt),
                 attempt.isShared || attempt.zones.length == 0);
         attempt.footprint = footprint;
-        attempt.zoneHint = footprints.createZoneHint(attempt.plan);
+        attempt.zoneDays = footprints.listZoneDays();
         batch.add(attempt);
         if (footprint.areas().size() <= PREFETCHED_AREA_COUNT) {
           for (int index = 0; index < footprint.areas().size(); index++) {

@@ -1,6 +1,7 @@
 package com.nightjar.skyway.engine;
 
 import com.nightjar.skyway.engine.index.Area;
+import com.nightjar.skyway.engine.index.FootprintBuilder;
 import com.nightjar.skyway.engine.index.PlanTable;
 import com.nightjar.skyway.engine.index.TileFootprint;
 import com.nightjar.skyway.model.Airspace;
@@ -10,7 +11,6 @@ import com.nightjar.skyway.model.Evidence;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Verdict;
-import com.nightjar.skyway.model.ZoneHints;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -93,7 +93,8 @@ final class TrackedAttempt implements Attempt, Comparable<TrackedAttempt> {
   /** The result of {@link IndexRecordCodec#packFootprint}, from the indexing on. */
   long @Nullable [] packedFootprint;
 
-  long zoneHint = ZoneHints.NONE;
+  /** The result of {@link FootprintBuilder#listZoneDays}, from the indexing on. */
+  long @Nullable [] zoneDays;
 
   /** One bit for each rule whose guard failed or was not evaluated during indexing. */
   int candidateRuleMask;
@@ -259,6 +260,7 @@ final class TrackedAttempt implements Attempt, Comparable<TrackedAttempt> {
         + content[content.length / 2]
         + content[content.length - 1]
         + (packedFootprint == null ? 0 : packedFootprint[packedFootprint.length / 2])
+        + (zoneDays == null ? 0 : zoneDays.length)
         + (decidedPlan == null ? 0 : decidedPlan.evidence().frontier());
   }
 

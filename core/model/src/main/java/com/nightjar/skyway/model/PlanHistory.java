@@ -23,6 +23,9 @@ public interface PlanHistory {
    */
   default void addIndexRecord(long[] words) {}
 
-  /** Offers the {@link ZoneHints} of the last plan that was applied in order, which is admitted. */
-  default void addZoneHint(long hint) {}
+  /**
+   * Offers the {@link ZoneDays} of the last plan that was applied in order. That plan is admitted,
+   * and neither has a constraint nor changes the configuration.
+   */
+  default void addZoneDays(long[] zoneDays) {}
 }

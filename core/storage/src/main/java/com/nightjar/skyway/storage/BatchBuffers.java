@@ -2,7 +2,6 @@ package com.nightjar.skyway.storage;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.agrona.collections.LongArrayList;
 
 /**
  * The large arrays of a {@link PlanBatch}. They live for seconds, so the next batch reuses them:
@@ -14,17 +13,9 @@ final class BatchBuffers {
   /** An array of this size fills one 4 MiB region of the heap. */
   private static final int MAX_PAGE_BYTES = (4 << 20) - 32;
 
-  /** By id, the index of a plan's block. */
-  final IdTable blockIndexes = new IdTable();
+  final PlanRows rows = new PlanRows();
 
   final ReplacementTable replacements = new ReplacementTable();
-
-  /**
-   * For each plan in position order, its position and then its {@link IndexTerm#computeSignature}.
-   */
-  final LongArrayList signatures = new LongArrayList();
-
-  final HintedFlights hintedFlights = new HintedFlights();
 
   final RecordBuffer indexRecords = new RecordBuffer();
 
@@ -51,9 +42,7 @@ final class BatchBuffers {
     pages.subList(Math.min(pageIndex + 2, pages.size()), pages.size()).clear();
     pageIndex = 0;
     pageOffset = 0;
-    blockIndexes.clearTable();
-    signatures.clear();
-    hintedFlights.clearFlights();
+    rows.clearRows();
     indexRecords.clearBuffer();
     replacements.clearTable();
   }

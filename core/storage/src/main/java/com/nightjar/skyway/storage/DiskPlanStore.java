@@ -376,8 +376,8 @@ public final class DiskPlanStore implements PlanStore, Closeable {
   }
 
   @Override
-  public void addZoneHint(long hint) {
-    orderedPlans.getOpenBatch().addZoneHint(hint);
+  public void addZoneDays(long[] zoneDays) {
+    orderedPlans.getOpenBatch().getRows().addZoneDays(zoneDays);
   }
 
   @Override
@@ -626,8 +626,8 @@ public final class DiskPlanStore implements PlanStore, Closeable {
               latePlans.computeSummaries(batchLatePlans),
               durableAttempts,
               attempts);
-      IdEntries entries = new IdEntries();
-      batch.visitIds(entries::addPlan);
+      IdEntries entries = new IdEntries(batch.getPlanCount() + batchLatePlans.size());
+      batch.getRows().addIds(entries);
       batchLatePlans.forEach(plan -> entries.addPlan(plan.position(), plan.getId()));
       long runCount = entries.getPlanCount() == 0 ? 0 : ids.writeRun(entries);
       index.writeCheckpoint(

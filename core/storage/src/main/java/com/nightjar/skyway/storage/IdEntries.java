@@ -4,7 +4,6 @@ import com.nightjar.skyway.model.PlanId;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Objects;
-import org.agrona.collections.LongArrayList;
 
 /**
  * The unsorted content of a new {@link IdRun}. A plan has two entries: one under a hash of its id,
@@ -17,12 +16,26 @@ final class IdEntries {
   private static final long RANK_MASK = ID_FLAG - 1;
   private static final int DIGIT_BITS = 10;
 
-  private final LongArrayList positions = new LongArrayList();
-  private final LongArrayList keys = new LongArrayList();
+  private final long[] positions;
+
+  /** The two keys of each plan. */
+  private final long[] keys;
+
+  private int planCount;
+  private boolean isSorted = true;
+
+  IdEntries(int maxPlanCount) {
+    positions = new long[Objects.checkIndex(maxPlanCount, (int) ID_FLAG)];
+    keys = new long[2 * maxPlanCount];
+  }
+
+  /** Returns the hash from which the stored key and the slot in an {@link IdTable} derive. */
+  static long hashId(PlanId id) {
+    return (id.prefix() ^ id.hashHigh() ^ id.hashLow()) * 0x9e3779b97f4a7c15L;
+  }
 
   static long getIdKey(PlanId id) {
-    long hash = (id.prefix() ^ id.hashHigh() ^ id.hashLow()) * 0x9e3779b97f4a7c15L;
-    return (hash & PlanId.REFERENCE_MASK) | ID_FLAG;
+    return getIdKey(hashId(id));
   }
 
   static boolean isIdKey(long key) {
@@ -31,32 +44,40 @@ final class IdEntries {
 
   /** Adds a plan, in any order of positions. */
   void addPlan(long position, PlanId id) {
-    Objects.checkIndex(positions.size(), ID_FLAG);
-    positions.addLong(position);
-    keys.addLong(getIdKey(id));
-    keys.addLong(id.prefix() & PlanId.REFERENCE_MASK);
+    addPlan(position, id.prefix(), hashId(id));
+  }
+
+  /** The same, with the prefix and the {@link #hashId} of the id. */
+  void addPlan(long position, long idPrefix, long idHash) {
+    isSorted &= planCount == 0 || position > positions[planCount - 1];
+    keys[2 * planCount] = getIdKey(idHash);
+    keys[2 * planCount + 1] = idPrefix & PlanId.REFERENCE_MASK;
+    positions[planCount++] = position;
   }
 
   int getPlanCount() {
-    return positions.size();
+    return planCount;
   }
 
   void writeTo(IdRun.Writer writer) throws IOException {
-    long[] sortedPositions = positions.toLongArray();
-    Arrays.sort(sortedPositions);
-    long[] words = keys.toLongArray();
-    for (int index = 0; index < sortedPositions.length; index++) {
-      long position = positions.getLong(index);
+    long[] sortedPositions =
+        isSorted ? positions : Arrays.stream(positions, 0, planCount).sorted().toArray();
+    long[] words = new long[2 * planCount];
+    for (int index = 0; index < planCount; index++) {
       int rank =
-          sortedPositions[index] == position
+          sortedPositions[index] == positions[index]
               ? index
-              : Arrays.binarySearch(sortedPositions, position);
-      words[2 * rank] = keys.getLong(2 * index) | rank;
-      words[2 * rank + 1] = keys.getLong(2 * index + 1) | rank;
+              : Arrays.binarySearch(sortedPositions, positions[index]);
+      words[2 * rank] = keys[2 * index] | rank;
+      words[2 * rank + 1] = keys[2 * index + 1] | rank;
     }
     for (long word : sortByKey(words)) {
       writer.addEntry(word & ~RANK_MASK, sortedPositions[(int) (word & RANK_MASK)]);
     }
+  }
+
+  private static long getIdKey(long idHash) {
+    return (idHash & PlanId.REFERENCE_MASK) | ID_FLAG;
   }
 
   /** A stable radix sort in unsigned order. It overwrites {@code words}. */

@@ -20,20 +20,25 @@ final class IdTable {
   private long[] slots = new long[MIN_SLOT_COUNT];
   private int idCount;
 
+  int getIdCount() {
+    return idCount;
+  }
+
   /** Removes all ids. It keeps the slots, unless most of them were unused. */
   void clearTable() {
     if (slots.length > MIN_SLOT_COUNT && slots.length / 16 > idCount) {
       slots = new long[slots.length / 2];
-    } else {
+    } else if (idCount > 0) {
       Arrays.fill(slots, 0);
     }
     idCount = 0;
     pendingCount = 0;
   }
 
-  void addId(PlanId id, int index) {
+  /** {@code idHash} is the result of {@link IdEntries#hashId}. */
+  void addId(long idHash, int index) {
     idCount++;
-    pendingSlots[pendingCount++] = (long) hashId(id) << Integer.SIZE | (index + 1L);
+    pendingSlots[pendingCount++] = (idHash & -1L << Integer.SIZE) | (index + 1L);
     if (pendingCount == GROUP_SIZE) {
       insertPendingSlots();
     }
@@ -44,7 +49,7 @@ final class IdTable {
    * #NO_INDEX}.
    */
   int findIndex(PlanId id, IntPredicate isMatch) {
-    int hash = hashId(id);
+    int hash = (int) (IdEntries.hashId(id) >>> Integer.SIZE);
     for (int pendingIndex = 0; pendingIndex < pendingCount; pendingIndex++) {
       if (isMatchingSlot(pendingSlots[pendingIndex], hash, isMatch)) {
         return (int) pendingSlots[pendingIndex] - 1;
@@ -77,11 +82,6 @@ final class IdTable {
       insertSlot(slot);
     }
     pendingCount = 0;
-  }
-
-  private static int hashId(PlanId id) {
-    return (int)
-        (((id.prefix() ^ id.hashHigh() ^ id.hashLow()) * 0x9e3779b97f4a7c15L) >>> Integer.SIZE);
   }
 
   private void insertSlot(long slot) {

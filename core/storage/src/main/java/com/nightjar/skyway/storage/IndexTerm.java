@@ -1,14 +1,12 @@
 package com.nightjar.skyway.storage;
 
-import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Window;
-import com.nightjar.skyway.model.ZoneHints;
+import com.nightjar.skyway.model.ZoneDays;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +32,6 @@ public record IndexTerm(long key, long signature, boolean isLabel) {
   private static final long FNV_OFFSET_BASIS = 0xcbf29ce484222325L;
   private static final long FNV_PRIME = 0x100000001b3L;
 
-  static final long DAY_SECONDS = ZoneHints.DAY_SECONDS;
   private static final int SIGNATURE_BIT_COUNT = 8;
   private static final long REPLACEMENT_SIGNATURE = selectBits(combineHash(WITHDRAWAL, 0));
 
@@ -100,9 +97,9 @@ public record IndexTerm(long key, long signature, boolean isLabel) {
   }
 
   /** Returns a 64-bit Bloom filter of the terms that follow from a plan's header and verdict. */
-  static long computeSignature(DecidedPlan plan, long operatorHash, boolean hasTargets) {
-    Status status = plan.verdict().status();
-    return selectBits(combineHash(plan.getId().prefix() & PlanId.REFERENCE_MASK, 0))
+  static long computeSignature(
+      long idPrefix, long operatorHash, Status status, boolean hasTargets) {
+    return selectBits(combineHash(idPrefix & PlanId.REFERENCE_MASK, 0))
         | selectBits(getOperatorKey(operatorHash))
         | (status == Status.ADMITTED ? 0 : ofStatus(status, null).signature)
         | (hasTargets ? REPLACEMENT_SIGNATURE : 0);
@@ -124,37 +121,27 @@ public record IndexTerm(long key, long signature, boolean isLabel) {
     return combineHash(OPERATOR, operatorHash);
   }
 
-  /** Returns the base of {@link #visitDayKeys} for an operator's flights. */
+  /** Returns the base of {@link #getDayKey} for an operator's flights. */
   static long getOperatorFlightsKey(long operatorHash) {
     return combineHash(OPERATOR_DAY, operatorHash);
   }
 
-  /** Returns the base of {@link #visitDayKeys} for the flights in a zone. */
+  /** Returns the base of {@link #getDayKey} for the flights in a zone. */
   static long getFlightsKey(int zone) {
     return combineHash(ZONE_DAY, zone);
-  }
-
-  static long getDay(long unixSeconds) {
-    return Math.floorDiv(unixSeconds, DAY_SECONDS);
   }
 
   static long getDayKey(long baseKey, long day) {
     return combineHash(baseKey, day);
   }
 
-  static void visitDayKeys(long baseKey, long startSeconds, long endSeconds, LongConsumer visitor) {
-    for (long day = getDay(startSeconds); day * DAY_SECONDS < endSeconds; day++) {
-      visitor.accept(getDayKey(baseKey, day));
-    }
-  }
-
   private static List<IndexTerm> listDayTerms(long baseKey, long signature, Window window) {
     List<IndexTerm> terms = new ArrayList<>();
-    visitDayKeys(
-        baseKey,
-        window.getStartSeconds(),
-        window.getEndSeconds(),
-        key -> terms.add(new IndexTerm(key, signature, false)));
+    for (long day = Math.floorDiv(window.getStartSeconds(), ZoneDays.DAY_SECONDS);
+        day * ZoneDays.DAY_SECONDS < window.getEndSeconds();
+        day++) {
+      terms.add(new IndexTerm(getDayKey(baseKey, day), signature, false));
+    }
     return terms;
   }
 

@@ -167,7 +167,7 @@ final class OrderedPlans {
       storedThrough = Math.min(through, blockThrough);
       if (after >= storedThrough) {
         for (PlanBatch batch : listBatches()) {
-          long examined = batch.addCandidates(signatures, after, positions);
+          long examined = batch.getRows().addCandidates(signatures, after, positions);
           if (examined > after) {
             return examined;
           }

@@ -7,7 +7,6 @@ import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.StateSummary;
 import com.nightjar.skyway.model.Status;
-import com.nightjar.skyway.model.ZoneHints;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -29,8 +28,6 @@ final class PlanBatch {
   /** A lookup reads and checks a whole block, so a block ends once it has this size. */
   static final int BLOCK_BYTES = 2048;
 
-  private static final int MAX_EXAMINED_PLAN_COUNT = 2048;
-
   private final Predicate<PlanId> isHomePlan;
   private final StateSummary baseSummary;
   private final List<Block> blocks = new ArrayList<>();
@@ -42,18 +39,13 @@ final class PlanBatch {
   private final BinaryWriter openBlock = new BinaryWriter(2 * BLOCK_BYTES);
 
   private final BatchBuffers buffers;
-  private int planCount;
+
   private long firstPlanPosition = Long.MAX_VALUE;
   private StateSummary summary;
   private long openLatestEndSeconds;
   private long lastPlanPosition = Long.MIN_VALUE;
   private long excludedPosition;
   private long byteCount;
-
-  // The fields of the last plan that a hint needs.
-  private long lastOperatorHash;
-  private long lastEndSeconds;
-  private int lastHomeZone;
 
   /**
    * Creates an empty batch for plans above {@code after}, where the summary is {@code baseSummary}.
@@ -82,13 +74,9 @@ final class PlanBatch {
     }
     openBlock.writeSized(plan, DecidedPlan::writeTo);
     List<PlanId> targets = PlanCodec.decodeTargets(plan.plan().content());
-    lastOperatorHash = IndexTerm.hashOperator(plan.plan().content());
-    lastEndSeconds = PlanCodec.decodeLatestEndSeconds(plan.plan().content());
-    lastHomeZone = plan.getId().getHomeZone();
-    buffers.signatures.addLong(plan.position());
-    buffers.signatures.addLong(
-        IndexTerm.computeSignature(plan, lastOperatorHash, !targets.isEmpty()));
-    openLatestEndSeconds = Math.max(openLatestEndSeconds, lastEndSeconds);
+    buffers.rows.addRow(plan, !targets.isEmpty(), blocks.size());
+    openLatestEndSeconds =
+        Math.max(openLatestEndSeconds, PlanCodec.decodeLatestEndSeconds(plan.plan().content()));
     if (isHomePlan.test(plan.getId())) {
       summary = summary.addPlan(plan, targets);
     }
@@ -97,8 +85,7 @@ final class PlanBatch {
         buffers.replacements.addReplacement(target, plan);
       }
     }
-    planCount++;
-    buffers.blockIndexes.addId(plan.getId(), blocks.size());
+
     firstPlanPosition = Math.min(firstPlanPosition, plan.position());
     lastPlanPosition = plan.position();
     excludedPosition = plan.position();
@@ -135,7 +122,7 @@ final class PlanBatch {
   }
 
   int getPlanCount() {
-    return planCount;
+    return buffers.rows.getRowCount();
   }
 
   /** Returns the emptied buffers. This object is not used again. */
@@ -164,23 +151,14 @@ final class PlanBatch {
     buffers.replacements.setTargetPosition(target, position, lastPlanPosition);
   }
 
-  /** Records the {@link ZoneHints} of the last plan. */
-  void addZoneHint(long hint) {
-    if (hint != ZoneHints.NONE) {
-      buffers.hintedFlights.addFlight(
-          lastPlanPosition, lastOperatorHash, lastEndSeconds, lastHomeZone, hint);
-    }
-  }
-
-  /** Only the thread that appends uses them, until the batch is split. */
-  HintedFlights getHintedFlights() {
-    return buffers.hintedFlights;
+  PlanRows getRows() {
+    return buffers.rows;
   }
 
   /** Returns the position of a plan, or {@link PlanIndex#NO_POSITION}. */
   long findPosition(PlanId id) {
     int blockIndex =
-        buffers.blockIndexes.findIndex(
+        buffers.rows.findBlockIndex(
             id, index -> getBlock(index).plans().findPosition(id) != PlanIndex.NO_POSITION);
     return blockIndex == IdTable.NO_INDEX
         ? PlanIndex.NO_POSITION
@@ -188,7 +166,7 @@ final class PlanBatch {
   }
 
   boolean hasPlanThrough(long position) {
-    return planCount > 0 && firstPlanPosition <= position;
+    return getPlanCount() > 0 && firstPlanPosition <= position;
   }
 
   @Nullable DecidedPlan findPlanById(PlanId id) {
@@ -227,33 +205,6 @@ final class PlanBatch {
           }
           return true;
         });
-  }
-
-  void visitIds(PlanBlock.IdVisitor visitor) {
-    for (int index = 0; index < getBlockCount(); index++) {
-      getBlock(index).plans().visitIds(visitor);
-    }
-  }
-
-  /**
-   * Adds the positions above {@code after} of the plans that may have one of {@code signatures}.
-   * Examines a bounded number of plans, and returns the position of the last, or {@code after}.
-   */
-  long addCandidates(long[] signatures, long after, LongArrayList positions) {
-    LongArrayList words = buffers.signatures;
-    int start =
-        (int)
-            BinarySearch.findFirstIndex(planCount, index -> words.getLong(2 * (int) index) > after);
-    int end = Math.min(planCount, start + MAX_EXAMINED_PLAN_COUNT);
-    for (int index = start; index < end; index++) {
-      for (long signature : signatures) {
-        if ((words.getLong(2 * index + 1) & signature) == signature) {
-          positions.addLong(words.getLong(2 * index));
-          break;
-        }
-      }
-    }
-    return start == end ? after : words.getLong(2 * (end - 1));
   }
 
   /** Returns the plans above {@code after} of the first block that has any. */

@@ -9,8 +9,6 @@ import com.nightjar.skyway.model.StateSummary;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -19,10 +17,6 @@ import org.jspecify.annotations.Nullable;
  * length and a {@link DecidedPlan}, which starts with its position and id.
  */
 final class PlanBlock {
-  /** Receives the position and id of each plan. */
-  interface IdVisitor {
-    void visitId(long position, PlanId id);
-  }
 
   private final byte[] bytes;
   private final int blockOffset;
@@ -60,9 +54,16 @@ final class PlanBlock {
 
   /** Returns the position of a plan, or {@link PlanIndex#NO_POSITION}. */
   long findPosition(PlanId id) {
-    long[] result = {PlanIndex.NO_POSITION};
-    visitIds((position, candidate) -> result[0] = candidate.equals(id) ? position : result[0]);
-    return result[0];
+    ByteBuffer buffer = ByteBuffer.wrap(bytes);
+    long position = PlanIndex.NO_POSITION;
+    for (int offset = findFirstOffset(); offset < endOffset; ) {
+      int startOffset = offset + Integer.BYTES;
+      offset = startOffset + buffer.getInt(offset);
+      if (PlanId.readFrom(new BinaryReader(bytes, startOffset + Long.BYTES, offset)).equals(id)) {
+        position = buffer.getLong(startOffset);
+      }
+    }
+    return position;
   }
 
   /** Returns the summary after this block's plans at or below {@code position}. */
@@ -94,30 +95,6 @@ final class PlanBlock {
       }
     }
     return true;
-  }
-
-  /**
-   * Tests each plan's position, and decodes and visits the plan if {@code isDecoded} accepts it.
-   */
-  void visitPlans(LongPredicate isDecoded, Consumer<DecidedPlan> visitor) {
-    ByteBuffer buffer = ByteBuffer.wrap(bytes);
-    for (int offset = findFirstOffset(); offset < endOffset; ) {
-      int startOffset = offset + Integer.BYTES;
-      offset = startOffset + buffer.getInt(offset);
-      if (isDecoded.test(buffer.getLong(startOffset))) {
-        visitor.accept(DecidedPlan.readFrom(new BinaryReader(bytes, startOffset, offset)));
-      }
-    }
-  }
-
-  void visitIds(IdVisitor visitor) {
-    ByteBuffer buffer = ByteBuffer.wrap(bytes);
-    for (int offset = findFirstOffset(); offset < endOffset; ) {
-      int startOffset = offset + Integer.BYTES;
-      offset = startOffset + buffer.getInt(offset);
-      BinaryReader reader = new BinaryReader(bytes, startOffset, offset);
-      visitor.visitId(reader.readLong(), PlanId.readFrom(reader));
-    }
   }
 
   List<DecidedPlan> listPlans(long after, long through) {

@@ -348,7 +348,7 @@ final class PlanIndex implements AutoCloseable {
               "Indexing the ids in {}: {} plans so far",
               directory,
               runCount * IDS_PER_MIGRATION_RUN);
-      IdEntries entries = new IdEntries();
+      IdEntries entries = new IdEntries(IDS_PER_MIGRATION_RUN);
       for (;
           key != null && entries.getPlanCount() < IDS_PER_MIGRATION_RUN;
           key = findKey(iterator, ID_TAG)) {

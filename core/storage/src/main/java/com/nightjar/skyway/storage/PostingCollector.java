@@ -5,8 +5,8 @@ import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanRecord;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** Computes the index terms of a store's plans. One thread at a time uses it. */
@@ -16,7 +16,6 @@ final class PostingCollector {
 
   private final PlanStore store;
   private final RecentOperators recentOperators = new RecentOperators();
-  private int flightIndex;
 
   PostingCollector(PlanStore store) {
     this.store = store;
@@ -24,44 +23,52 @@ final class PostingCollector {
 
   /** {@code batch} is split, so all its blocks are closed. */
   Postings collectPostings(PlanBatch batch) {
-    Map<PlanId, Long> positionByTarget = new HashMap<>();
-    batch
-        .getReplacements()
-        .visitReplacements((target, position, _) -> positionByTarget.put(target, position));
+    ReplacementTable replacements = batch.getReplacements();
     Postings postings =
         new Postings(
-            target ->
-                recentOperators.findKey(
-                    positionByTarget.getOrDefault(target, PlanIndex.NO_POSITION)),
-            target -> {
-              long position = positionByTarget.getOrDefault(target, PlanIndex.NO_POSITION);
-              DecidedPlan plan =
-                  position == PlanIndex.NO_POSITION
-                      ? store.findPlanById(target)
-                      : store.findPlanAtPosition(position);
-              return plan == null && store.findStub(target) instanceof PlanRecord stub
-                  ? stub.decided()
-                  : plan;
-            });
-    HintedFlights flights = batch.getHintedFlights();
-    flightIndex = 0;
-    for (PlanBatch.Block block : batch.getBlocks()) {
-      block
-          .plans()
-          .visitPlans(
-              position -> !addHintedFlight(position, flights, postings),
-              plan -> recentOperators.addPlan(plan.position(), postings.addPlan(plan)));
+            target -> recentOperators.findKey(replacements.findTargetPosition(target)),
+            target -> findTarget(target, replacements.findTargetPosition(target)));
+    PlanRows rows = batch.getRows();
+    int zoneDayIndex = 0;
+    int replacementIndex = 0;
+    for (int row = 0; row < rows.getRowCount(); row++) {
+      long position = rows.getPosition(row);
+      long operatorHash = rows.getOperatorHash(row);
+      boolean isDecoded = rows.getZoneDayCount(row) == PlanRows.NO_ZONE_DAYS;
+      int endIndex = isDecoded ? zoneDayIndex : zoneDayIndex + rows.getZoneDayCount(row);
+      for (;
+          replacementIndex < replacements.getReplacementCount()
+              && replacements.getReplacementPosition(replacementIndex) == position;
+          replacementIndex++) {
+        isDecoded =
+            isDecoded
+                || recentOperators.findKey(replacements.getTargetPosition(replacementIndex))
+                    != IndexTerm.getOperatorKey(operatorHash);
+      }
+      recentOperators.addPlan(
+          position,
+          isDecoded
+              ? postings.addPlan(decodePlan(batch, row))
+              : postings.addFlight(
+                  position, operatorHash, rows.getZoneDays(), zoneDayIndex, endIndex));
+      zoneDayIndex = endIndex;
     }
     return postings;
   }
 
-  /** Returns false if the plan at {@code position} has no hint. */
-  private boolean addHintedFlight(long position, HintedFlights flights, Postings postings) {
-    if (!flights.hasPosition(flightIndex, position)) {
-      return false;
-    }
-    recentOperators.addPlan(position, postings.addFlight(position, flights, flightIndex++));
-    return true;
+  private static DecidedPlan decodePlan(PlanBatch batch, int row) {
+    PlanBlock block = batch.getBlocks().get(batch.getRows().getBlockIndex(row)).plans();
+    return Objects.requireNonNull(block.findPlan(batch.getRows().getPosition(row)));
+  }
+
+  private @Nullable DecidedPlan findTarget(PlanId target, long position) {
+    DecidedPlan plan =
+        position == PlanIndex.NO_POSITION
+            ? store.findPlanById(target)
+            : store.findPlanAtPosition(position);
+    return plan == null && store.findStub(target) instanceof PlanRecord stub
+        ? stub.decided()
+        : plan;
   }
 
   /** Indexes a store of format 1. After a crash it starts again. */

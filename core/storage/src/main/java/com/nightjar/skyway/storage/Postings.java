@@ -12,6 +12,7 @@ import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.ToLongFunction;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** The positions of some plans by the key of each {@link IndexTerm}, before they are stored. */
@@ -65,10 +66,11 @@ final class Postings {
     return extractor.visitKeys(plan);
   }
 
-  /** Like {@link #addPlan}, for the flight at {@code index} of {@code flights}. */
-  long addFlight(long position, HintedFlights flights, int index) {
+  /** Like {@link #addPlan}, by {@link TermExtractor#visitFlightKeys}. */
+  long addFlight(
+      long position, long operatorHash, LongArrayList zoneDays, int startIndex, int endIndex) {
     planPosition = position;
-    return flights.visitKeys(index, keyVisitor);
+    return extractor.visitFlightKeys(operatorHash, zoneDays, startIndex, endIndex);
   }
 
   /** Returns the lists in the unsigned order of their keys, and then of their positions. */

@@ -35,7 +35,7 @@ final class ReplacementTable {
         || words.getLong(words.size() - ROW_SIZE + REPLACEMENT_POSITION) != position) {
       nextHintRow = words.size();
     }
-    rowByTarget.addId(target, words.size());
+    rowByTarget.addId(IdEntries.hashId(target), words.size());
     addId(target);
     words.addLong(PlanIndex.NO_POSITION);
     addId(plan.getId());
@@ -68,6 +68,26 @@ final class ReplacementTable {
                 getId(candidate + TARGET).equals(target)
                     && words.getLong(candidate + REPLACEMENT_POSITION) > targetPosition);
     return row == IdTable.NO_INDEX ? null : getReplacement(row);
+  }
+
+  /** Returns the position that a hint gave for {@code target}, or {@link PlanIndex#NO_POSITION}. */
+  long findTargetPosition(PlanId target) {
+    int row = rowByTarget.findIndex(target, candidate -> getId(candidate + TARGET).equals(target));
+    return row == IdTable.NO_INDEX ? PlanIndex.NO_POSITION : words.getLong(row + TARGET_POSITION);
+  }
+
+  /** Returns the number of replacements. They are in the order of their own positions. */
+  int getReplacementCount() {
+    return words.size() / ROW_SIZE;
+  }
+
+  long getReplacementPosition(int index) {
+    return words.getLong(index * ROW_SIZE + REPLACEMENT_POSITION);
+  }
+
+  /** Returns {@link PlanIndex#NO_POSITION} without a hint. */
+  long getTargetPosition(int index) {
+    return words.getLong(index * ROW_SIZE + TARGET_POSITION);
   }
 
   void visitReplacements(Visitor visitor) {

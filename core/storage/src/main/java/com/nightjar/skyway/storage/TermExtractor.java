@@ -1,7 +1,6 @@
 package com.nightjar.skyway.storage;
 
 import com.nightjar.skyway.model.CellGroups;
-import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.Closures;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.DecidedPlan;
@@ -9,12 +8,13 @@ import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Verdict;
-import com.nightjar.skyway.model.ZoneHints;
+import com.nightjar.skyway.model.ZoneDays;
 import com.nightjar.skyway.model.Zones;
 import java.util.Arrays;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.ToLongFunction;
+import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +28,9 @@ final class TermExtractor {
   private final LongConsumer visitor;
 
   private final CellGroups groups = new CellGroups();
+  private final LongConsumer zoneDayVisitor = this::visitZoneDay;
   private long operatorFlightsKey;
+  private long lastDay;
   private boolean hasClosure;
 
   /**
@@ -49,12 +51,10 @@ final class TermExtractor {
    */
   long visitKeys(DecidedPlan plan) {
     hasClosure = false;
-    long operatorHash = IndexTerm.hashOperator(plan.plan().content());
-    long operatorKey = IndexTerm.getOperatorKey(operatorHash);
-    visitor.accept(operatorKey);
+    long operatorKey = visitOperator(IndexTerm.hashOperator(plan.plan().content()));
     Verdict verdict = plan.verdict();
     if (verdict.status() == Status.ADMITTED) {
-      operatorFlightsKey = IndexTerm.getOperatorFlightsKey(operatorHash);
+
       visitEffects(plan, operatorKey);
     } else {
       visitor.accept(IndexTerm.ofStatus(verdict.status(), null).key());
@@ -66,54 +66,39 @@ final class TermExtractor {
     return hasClosure ? 0 : operatorKey;
   }
 
-  /** Visits consecutive reservations of the same days together, which are usually all. */
-  private void visitReservations() {
-    int startGroup = 0;
-    for (int index = 0; index < groups.getReservationCount(); ) {
-      long startSeconds = groups.getStartSeconds(index);
-      long endSeconds = groups.getEndSeconds(index);
-      long firstDaySeconds = IndexTerm.getDay(startSeconds) * IndexTerm.DAY_SECONDS;
-      long lastDaySeconds = IndexTerm.getDay(endSeconds - 1) * IndexTerm.DAY_SECONDS;
-      do {
-        index++;
-      } while (index < groups.getReservationCount()
-          && isInDay(groups.getStartSeconds(index), firstDaySeconds)
-          && isInDay(groups.getEndSeconds(index) - 1, lastDaySeconds));
-      IndexTerm.visitDayKeys(operatorFlightsKey, startSeconds, endSeconds, visitor);
-      visitZones(startGroup, groups.getEndGroup(index - 1), startSeconds, endSeconds);
-      startGroup = groups.getEndGroup(index - 1);
+  /**
+   * Is {@link #visitKeys} for an admitted plan whose {@link ZoneDays} are the elements [startIndex,
+   * endIndex) of {@code zoneDays}. It has no other effect than to replace flights of its operator.
+   */
+  long visitFlightKeys(long operatorHash, LongArrayList zoneDays, int startIndex, int endIndex) {
+    long operatorKey = visitOperator(operatorHash);
+    for (int index = startIndex; index < endIndex; index++) {
+      visitZoneDay(zoneDays.getLong(index));
     }
+    return operatorKey;
   }
 
-  private void visitZones(int startGroup, int endGroup, long startSeconds, long endSeconds) {
-    int resolution = groups.getResolution();
-    int zoneShift = Cells.DIGIT_BITS * (resolution - Zones.getZoneResolution(resolution));
-    // A route along a border alternates between two zones.
-    long lastZonePath = -1;
-    long previousZonePath = -1;
-    for (int group = startGroup; group < endGroup; group++) {
-      long mask = resolution < ZoneHints.MIN_GROUPED_RESOLUTION ? groups.getMask(group) : 1;
-      do {
-        long path =
-            groups.getPrefix(group) << CellGroups.GROUP_BITS | Long.numberOfTrailingZeros(mask);
-        if (path >>> zoneShift != lastZonePath && path >>> zoneShift != previousZonePath) {
-          previousZonePath = lastZonePath;
-          lastZonePath = path >>> zoneShift;
-          int zone = Zones.getPathZone(path, resolution);
-          IndexTerm.visitDayKeys(IndexTerm.getFlightsKey(zone), startSeconds, endSeconds, visitor);
-        }
-        mask &= mask - 1;
-      } while (mask != 0);
-    }
+  /** Starts a plan, and returns the key of its operator. */
+  private long visitOperator(long operatorHash) {
+    operatorFlightsKey = IndexTerm.getOperatorFlightsKey(operatorHash);
+    lastDay = Long.MIN_VALUE;
+    long operatorKey = IndexTerm.getOperatorKey(operatorHash);
+    visitor.accept(operatorKey);
+    return operatorKey;
   }
 
-  private static boolean isInDay(long seconds, long dayStartSeconds) {
-    return seconds >= dayStartSeconds && seconds < dayStartSeconds + IndexTerm.DAY_SECONDS;
+  private void visitZoneDay(long zoneDay) {
+    long day = ZoneDays.getDay(zoneDay);
+    if (day != lastDay) {
+      lastDay = day;
+      visitor.accept(IndexTerm.getDayKey(operatorFlightsKey, day));
+    }
+    visitor.accept(IndexTerm.getDayKey(IndexTerm.getFlightsKey(ZoneDays.getZone(zoneDay)), day));
   }
 
   private void visitEffects(DecidedPlan plan, long operatorKey) {
     PlanCodec.Effects effects = PlanCodec.decodeEffects(plan.plan().content(), groups);
-    visitReservations();
+    ZoneDays.visitZoneDays(groups, zoneDayVisitor);
     for (int index = 0; index < effects.constraints().size(); index++) {
       visitConstraint(effects.constraints().get(index));
     }

@@ -131,7 +131,7 @@ class IdIndexTest {
   }
 
   private IdEntries createEntries(int planCount) {
-    IdEntries entries = new IdEntries();
+    IdEntries entries = new IdEntries(planCount);
     for (int count = 0; count < planCount; count++) {
       ids.add(
           new PlanId(

@@ -14,13 +14,14 @@ import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.StateSummary;
 import com.nightjar.skyway.model.Verdict;
 import com.nightjar.skyway.model.Window;
-import com.nightjar.skyway.model.ZoneHints;
+import com.nightjar.skyway.model.ZoneDays;
 import com.nightjar.skyway.model.Zones;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -60,13 +61,19 @@ class TermExtractorTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"acme", "münchen-air", "空"})
-  void hintedFlightsHaveSameKeysAsDecodedOnes(String operator) {
+  void zoneDaysGiveSamePostingsAsDecodedPlans(String operator) {
     Random random = new Random(1);
     List<Long> cells = Cells.H3.gridDisk(Cells.H3.latLngToCell(32.8, -96.8, 9), 25);
-    int hintCount = 0;
+    ShardMap shardMap = ShardMap.createHashed(1, TestPlans.AIRSPACE);
+    MemoryPlanStore store = new MemoryPlanStore(shardMap, 0);
+    PlanBatch batch = new PlanBatch(shardMap, 0, 0, StateSummary.EMPTY);
+    Postings expectedPostings = new Postings(_ -> 0, store::findPlanById);
+    List<DecidedPlan> targets = new ArrayList<>();
     for (int position = 1; position <= 500; position++) {
       List<Reservation> reservations = new ArrayList<>();
-      for (int count = random.nextInt(1, 7); count > 0; count--) {
+      DecidedPlan target =
+          position % 4 == 0 ? targets.remove(random.nextInt(targets.size())) : null;
+      for (int count = random.nextInt(target == null ? 1 : 0, 7); count > 0; count--) {
         long startSeconds = DAY_SECONDS + 60L * random.nextInt(-6, 2);
         reservations.add(
             new Reservation(
@@ -76,26 +83,47 @@ class TermExtractorTest {
       }
       EncodedPlan plan =
           PlanCodec.encodePlan(
-              new Plan(operator, "a", 1, 60, false, reservations, List.of(), List.of()),
+              new Plan(
+                  random.nextInt(4) == 0 ? "other" : operator,
+                  "r" + position,
+                  1,
+                  60,
+                  false,
+                  reservations,
+                  List.of(),
+                  target == null ? List.of() : List.of(target.getId())),
               TestPlans.AIRSPACE);
       DecidedPlan decided = TestPlans.decidePlan(plan, position, Verdict.ADMITTED);
-      Set<Long> decodedKeys = new HashSet<>();
-      new TermExtractor(_ -> 0, _ -> null, decodedKeys::add).visitKeys(decided);
-      assertThat(decodedKeys).contains(IndexTerm.ofOperator(operator).key());
+      store.appendPlan(decided);
+      targets.add(decided);
+      expectedPostings.addPlan(decided);
 
-      CellGroups groups = new CellGroups();
-      PlanCodec.decodeEffects(plan.content(), groups);
-      PlanBatch batch =
-          new PlanBatch(ShardMap.createHashed(1, TestPlans.AIRSPACE), 0, 0, StateSummary.EMPTY);
       batch.appendPlan(decided);
-      batch.addZoneHint(ZoneHints.createHint(plan, groups));
-      if (batch.getHintedFlights().hasPosition(0, decided.position())) {
-        Set<Long> hintedKeys = new HashSet<>();
-        batch.getHintedFlights().visitKeys(0, hintedKeys::add);
-        assertThat(hintedKeys).isEqualTo(decodedKeys);
-        hintCount++;
+      if (random.nextInt(5) > 0) {
+        batch.getRows().addZoneDays(listZoneDays(plan));
+      }
+      if (target != null && random.nextInt(5) > 0) {
+        batch.addPositionHint(target.getId(), target.position());
       }
     }
-    assertThat(hintCount).isBetween(100, 400);
+    store.advanceThrough(500);
+
+    List<Postings.PostingList> lists =
+        new PostingCollector(store)
+            .collectPostings(batch.splitAt(500, new BatchBuffers()).lower())
+            .encodeLists();
+
+    assertThat(lists).usingRecursiveComparison().isEqualTo(expectedPostings.encodeLists());
+    assertThat(lists)
+        .extracting(Postings.PostingList::key)
+        .contains(IndexTerm.ofOperator(operator).key(), IndexTerm.ofWithdrawal(operator).key());
+  }
+
+  private static long[] listZoneDays(EncodedPlan plan) {
+    CellGroups groups = new CellGroups();
+    PlanCodec.decodeEffects(plan.content(), groups);
+    LongStream.Builder zoneDays = LongStream.builder();
+    ZoneDays.visitZoneDays(groups, zoneDays);
+    return zoneDays.build().toArray();
   }
 }

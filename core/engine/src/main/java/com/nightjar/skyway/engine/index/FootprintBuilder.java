@@ -10,15 +10,23 @@ import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.Rule;
 import com.nightjar.skyway.model.ShardMap;
-import com.nightjar.skyway.model.ZoneHints;
+import com.nightjar.skyway.model.ZoneDays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Converts encoded plans to the footprints of one shard. It reuses its buffers. */
 public final class FootprintBuilder {
 
+  /** Bounds the memory of a waiting attempt. A store decodes a plan that has more. */
+  private static final int MAX_ZONE_DAY_COUNT = 32;
+
   private final CellGroups groups = new CellGroups();
+  private final long[] zoneDays = new long[MAX_ZONE_DAY_COUNT];
+  private final LongConsumer zoneDayCollector = this::addZoneDay;
   private final Airspace airspace;
   private final ShardMap shardMap;
   private final int shard;
@@ -29,7 +37,8 @@ public final class FootprintBuilder {
   private int lastZone = -1;
   private boolean isLastZoneOwn;
   private boolean mayHaveForeignZone;
-  private boolean hasOnlyReservations;
+  private boolean hasRules;
+  private int zoneDayCount;
 
   @SuppressWarnings("UnusedVariable") // The stores keep the compiler from removing the prefetches.
   private long prefetchSum;
@@ -67,8 +76,7 @@ public final class FootprintBuilder {
       EncodedPlan encodedPlan, int handle, boolean hasNetworkZone, boolean hasForeignZone) {
     mayHaveForeignZone = hasForeignZone;
     PlanCodec.Effects plan = PlanCodec.decodeEffects(encodedPlan.content(), groups);
-    hasOnlyReservations =
-        plan.constraints().isEmpty() && plan.replaces().isEmpty() && !encodedPlan.id().isChange();
+    hasRules = !plan.constraints().isEmpty() || encodedPlan.id().isChange();
     for (int index = 0, group = 0; index < groups.getReservationCount(); index++) {
       addReservation(index, group, hasForeignZone && !hasNetworkZone);
       group = groups.getEndGroup(index);
@@ -101,9 +109,21 @@ public final class FootprintBuilder {
         encodedPlan.content());
   }
 
-  /** Returns the {@link ZoneHints} of {@code plan}, whose footprint was the last. */
-  public long createZoneHint(EncodedPlan plan) {
-    return hasOnlyReservations ? ZoneHints.createHint(plan, groups) : ZoneHints.NONE;
+  /**
+   * Returns the {@link ZoneDays} of the last footprint's plan, in all partitions. Returns null if
+   * that plan has a constraint, changes the configuration or is large.
+   */
+  public long @Nullable [] listZoneDays() {
+    if (hasRules || groups.getGroupCount() > MAX_ZONE_DAY_COUNT * MAX_ZONE_DAY_COUNT) {
+      return null;
+    }
+    zoneDayCount = 0;
+    ZoneDays.visitZoneDays(groups, zoneDayCollector);
+    return zoneDayCount > MAX_ZONE_DAY_COUNT ? null : Arrays.copyOf(zoneDays, zoneDayCount);
+  }
+
+  private void addZoneDay(long zoneDay) {
+    zoneDays[zoneDayCount++ % MAX_ZONE_DAY_COUNT] = zoneDay;
   }
 
   private boolean isOwnTile(long tile) {

@@ -47,8 +47,9 @@ final class GroupReplicator implements Replicator {
     member = new MemberState(config);
     clock = new MemberClock(environment, member);
     events = new ListenerQueue(listener, member);
+    ChunkPool pool = new ChunkPool();
     for (int index = 0; index < member.memberCount; index++) {
-      StreamReplica stream = new StreamReplica(index, events);
+      StreamReplica stream = new StreamReplica(index, events, pool);
       streams.add(stream);
       leaders.add(new StreamLeader(stream, member, clock));
     }

@@ -1,6 +1,6 @@
 package com.nightjar.skyway.replication;
 
-import java.util.ArrayDeque;
+import com.nightjar.skyway.replication.ChunkPool.Chunk;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -23,19 +23,19 @@ final class PackedEntries {
   private static final int FIELD_COUNT = 4;
   private static final int KIND_BITS = 2;
 
-  private static final int CHUNK_BYTES = 16 << 10;
-  private static final int MAX_FREE_CHUNK_COUNT = 64;
+  private static final int CHUNK_BYTES = ChunkPool.CHUNK_BYTES;
 
-  private final ArrayDeque<byte[]> freeChunks = new ArrayDeque<>();
+  private final ChunkPool pool;
   private long[] fields = new long[INITIAL_CAPACITY * FIELD_COUNT];
-  private byte[] @Nullable [] chunks = new byte[4][];
+  private @Nullable Chunk[] chunks = new Chunk[4];
   private long baseIndex;
   private long lastIndex;
   private long startOffset;
   private long endOffset;
 
   /** Creates an empty sequence whose first entry will have index {@code baseIndex + 1}. */
-  PackedEntries(long baseIndex) {
+  PackedEntries(ChunkPool pool, long baseIndex) {
+    this.pool = pool;
     this.baseIndex = baseIndex;
     this.lastIndex = baseIndex;
   }
@@ -76,8 +76,8 @@ final class PackedEntries {
     for (int copiedCount = 0; copiedCount < payload.length; ) {
       int chunkOffset = (int) (offset % CHUNK_BYTES);
       int count = Math.min(payload.length - copiedCount, CHUNK_BYTES - chunkOffset);
-      byte[] chunk = Objects.requireNonNull(chunks[getChunkSlot(offset / CHUNK_BYTES)]);
-      System.arraycopy(chunk, chunkOffset, payload, copiedCount, count);
+      Chunk chunk = Objects.requireNonNull(chunks[getChunkSlot(offset / CHUNK_BYTES)]);
+      System.arraycopy(chunk.getBytes(), chunk.offset() + chunkOffset, payload, copiedCount, count);
       copiedCount += count;
       offset += count;
     }
@@ -89,7 +89,9 @@ final class PackedEntries {
     for (int copiedCount = 0; copiedCount < entry.payload.length; ) {
       int chunkOffset = (int) (endOffset % CHUNK_BYTES);
       int count = Math.min(entry.payload.length - copiedCount, CHUNK_BYTES - chunkOffset);
-      System.arraycopy(entry.payload, copiedCount, getOrAddEndChunk(), chunkOffset, count);
+      Chunk chunk = getOrAddEndChunk();
+      System.arraycopy(
+          entry.payload, copiedCount, chunk.getBytes(), chunk.offset() + chunkOffset, count);
       copiedCount += count;
       endOffset += count;
     }
@@ -117,6 +119,11 @@ final class PackedEntries {
     baseIndex = index;
   }
 
+  /** Returns all chunks to the pool. This object is not used again. */
+  void freeEntries() {
+    freeChunks(startOffset / CHUNK_BYTES, Math.ceilDiv(endOffset, CHUNK_BYTES));
+  }
+
   private long getEndOffset(long index) {
     return index == baseIndex
         ? startOffset
@@ -135,14 +142,14 @@ final class PackedEntries {
     return (int) chunkNumber & (chunks.length - 1);
   }
 
-  private byte[] getOrAddEndChunk() {
+  private Chunk getOrAddEndChunk() {
     long chunkNumber = endOffset / CHUNK_BYTES;
     if (chunkNumber - startOffset / CHUNK_BYTES == chunks.length) {
       growChunks();
     }
-    byte[] chunk = chunks[getChunkSlot(chunkNumber)];
+    Chunk chunk = chunks[getChunkSlot(chunkNumber)];
     if (chunk == null) {
-      chunk = freeChunks.isEmpty() ? new byte[CHUNK_BYTES] : freeChunks.removeLast();
+      chunk = pool.allocateChunk();
       chunks[getChunkSlot(chunkNumber)] = chunk;
     }
     return chunk;
@@ -150,11 +157,8 @@ final class PackedEntries {
 
   private void freeChunks(long firstNumber, long endNumber) {
     for (long chunkNumber = firstNumber; chunkNumber < endNumber; chunkNumber++) {
-      byte[] chunk = Objects.requireNonNull(chunks[getChunkSlot(chunkNumber)]);
+      pool.freeChunk(Objects.requireNonNull(chunks[getChunkSlot(chunkNumber)]));
       chunks[getChunkSlot(chunkNumber)] = null;
-      if (freeChunks.size() < MAX_FREE_CHUNK_COUNT) {
-        freeChunks.add(chunk);
-      }
     }
   }
 
@@ -166,7 +170,7 @@ final class PackedEntries {
   }
 
   private void growChunks() {
-    byte[] @Nullable [] grown = new byte[2 * chunks.length][];
+    @Nullable Chunk[] grown = new Chunk[2 * chunks.length];
     long firstNumber = startOffset / CHUNK_BYTES;
     for (long number = firstNumber; number < firstNumber + chunks.length; number++) {
       grown[(int) number & (grown.length - 1)] = chunks[getChunkSlot(number)];

@@ -37,9 +37,10 @@ public final class StoppedLog {
             new ReplicationConfig(
                 Collections.nCopies(memberCount, ""), 0, 0, 1, RecoveryConfig.DEFAULT));
     ListenerQueue events = new ListenerQueue(new UnusedListener(), member);
+    ChunkPool pool = new ChunkPool();
     streams =
         IntStream.range(0, memberCount)
-            .mapToObj(stream -> new StreamReplica(stream, events))
+            .mapToObj(stream -> new StreamReplica(stream, events, pool))
             .toList();
     replay = new LogReplay(member, streams);
   }

@@ -12,11 +12,17 @@ import org.jspecify.annotations.Nullable;
 final class StreamLog {
   private static final int INITIAL_CAPACITY = 8;
 
+  private final ChunkPool pool;
   private @Nullable LogEntry[] ring = new LogEntry[INITIAL_CAPACITY];
   private LogBase base = LogBase.EMPTY;
-  private PackedEntries packed = new PackedEntries(base.index());
+  private PackedEntries packed;
   private long releasedIndex;
   private long lastBallot;
+
+  StreamLog(ChunkPool pool) {
+    this.pool = pool;
+    packed = new PackedEntries(pool, base.index());
+  }
 
   LogBase getBase() {
     return base;
@@ -154,7 +160,8 @@ final class StreamLog {
     base = newBase;
     lastBallot = newBase.ballot();
     releasedIndex = newBase.index();
-    packed = new PackedEntries(newBase.index());
+    packed.freeEntries();
+    packed = new PackedEntries(pool, newBase.index());
   }
 
   private int getSlot(long index) {

@@ -15,7 +15,7 @@ final class StreamReplica {
   private record EntryId(long index, long ballot) {}
 
   final int stream;
-  final StreamLog log = new StreamLog();
+  final StreamLog log;
 
   private final ListenerQueue events;
   private final ReorderBuffer reorderBuffer = new ReorderBuffer();
@@ -36,7 +36,8 @@ final class StreamReplica {
   private long loggedIndex;
   private boolean hasUnloggedReset;
 
-  StreamReplica(int stream, ListenerQueue events) {
+  StreamReplica(int stream, ListenerQueue events, ChunkPool pool) {
+    log = new StreamLog(pool);
     this.stream = stream;
     this.events = events;
   }

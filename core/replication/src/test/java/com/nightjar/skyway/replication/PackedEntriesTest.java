@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class PackedEntriesTest {
@@ -13,7 +14,7 @@ class PackedEntriesTest {
   void equalsAListUnderAppendsTruncationsAndDrops() {
     Random random = new Random(1);
     long baseIndex = 1_000;
-    PackedEntries packed = new PackedEntries(baseIndex);
+    PackedEntries packed = new PackedEntries(new ChunkPool(), baseIndex);
     List<LogEntry> expected = new ArrayList<>();
     for (int step = 0; step < 4_000; step++) {
       int choice = random.nextInt(40);
@@ -43,8 +44,30 @@ class PackedEntriesTest {
   }
 
   @Test
+  void streamsShareOnePoolThatShrinksAfterABacklog() {
+    Random random = new Random(1);
+    ChunkPool pool = new ChunkPool();
+    List<PackedEntries> streams = List.of(new PackedEntries(pool, 0), new PackedEntries(pool, 0));
+    List<LogEntry> entries = Stream.generate(() -> createEntry(random)).limit(2_000).toList();
+    for (int index = 0; index < entries.size(); index++) {
+      streams.get(index % 2).appendEntry(entries.get(index));
+    }
+    assertThat(pool.getByteCount()).isGreaterThan(32 << 20);
+
+    streams.getFirst().freeEntries();
+    PackedEntries remaining = streams.getLast();
+    for (int index = 1; index < entries.size(); index += 2) {
+      remaining.appendEntry(createEntry(random));
+      assertThat(remaining.copyEntry(index / 2 + 1).payload).isEqualTo(entries.get(index).payload);
+    }
+    remaining.dropThrough(remaining.getLastIndex());
+
+    assertThat(pool.getByteCount()).isLessThan(10 << 20);
+  }
+
+  @Test
   void refusesAnIndexOutsideTheLog() {
-    PackedEntries packed = new PackedEntries(7);
+    PackedEntries packed = new PackedEntries(new ChunkPool(), 7);
     packed.appendEntry(LogEntry.createSeal(1, 2));
 
     assertThatIllegalStateException().isThrownBy(() -> packed.getBallot(7));

@@ -1,52 +1,46 @@
 package com.nightjar.skyway.storage;
 
-import java.util.ArrayDeque;
-import org.agrona.collections.LongArrayList;
+import java.util.Arrays;
 
 /**
  * The operator keys of the last stored plans, by position. Most replacements name a recent plan of
  * their own operator, which then need not be read. One thread uses it.
  */
 final class RecentOperators {
-  private static final int CHUNK_PLAN_COUNT = 1 << 14;
-  private static final int MAX_CHUNK_COUNT = 24;
+  /** The array then fills two 4 MiB regions of the heap, and is never copied. */
+  private static final int MAX_PLAN_COUNT = (1 << 19) - 4;
 
-  private record Chunk(LongArrayList positions, LongArrayList keys) {}
+  private static final int GROWTH_FACTOR = 16;
 
-  private final ArrayDeque<Chunk> newestChunks = new ArrayDeque<>();
+  /** A ring of pairs of a position and a key. It grows before it first wraps around. */
+  private long[] words = new long[2 * 128];
+
+  private long addedCount;
 
   /** Adds a plan above all earlier ones. */
   void addPlan(long position, long operatorKey) {
-    if (newestChunks.isEmpty() || newestChunks.getFirst().keys().size() == CHUNK_PLAN_COUNT) {
-      Chunk chunk =
-          newestChunks.size() < MAX_CHUNK_COUNT
-              ? new Chunk(createList(), createList())
-              : newestChunks.removeLast();
-      chunk.positions().clear();
-      chunk.keys().clear();
-      newestChunks.addFirst(chunk);
+    int offset = getOffset(addedCount++);
+    if (offset == words.length) {
+      words = Arrays.copyOf(words, Math.min(GROWTH_FACTOR * offset, 2 * MAX_PLAN_COUNT));
     }
-    newestChunks.getFirst().positions().addLong(position);
-    newestChunks.getFirst().keys().addLong(operatorKey);
+    words[offset] = position;
+    words[offset + 1] = operatorKey;
   }
 
   /** Returns the key, or 0 if the plan is not recent. */
   long findKey(long position) {
-    for (Chunk chunk : newestChunks) {
-      LongArrayList positions = chunk.positions();
-      if (positions.getLong(0) <= position) {
-        int index =
-            (int)
-                    BinarySearch.findFirstIndex(
-                        positions.size(), middle -> positions.getLong((int) middle) > position)
-                - 1;
-        return positions.getLong(index) == position ? chunk.keys().getLong(index) : 0;
-      }
-    }
-    return 0;
+    long startIndex = Math.max(0, addedCount - MAX_PLAN_COUNT);
+    long index =
+        startIndex
+            + BinarySearch.findFirstIndex(
+                addedCount - startIndex,
+                distance -> words[getOffset(startIndex + distance)] >= position);
+    return index < addedCount && words[getOffset(index)] == position
+        ? words[getOffset(index) + 1]
+        : 0;
   }
 
-  private static LongArrayList createList() {
-    return new LongArrayList(CHUNK_PLAN_COUNT, Long.MIN_VALUE);
+  private static int getOffset(long index) {
+    return 2 * (int) (index % MAX_PLAN_COUNT);
   }
 }

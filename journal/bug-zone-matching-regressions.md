@@ -21,9 +21,13 @@ showed the bugs, and pass now. Report 2 has only its script, because it needs an
 
 **Cost.** A changed zone without permits is now compared with each changed zone that has some.
 
-**The tester's leads,** none of which was followed up. The first was seen once, and the others were read.
+**The tester's leads,** each run as a test of `ZoneIdentityClusterTest`. All four showed.
 
-- A permit for only one of two activations passes to the next, if both have ended.
-- A sync that changes nothing files nothing, so a held older sync can cancel a zone that the later one confirmed, within its deadline.
-- An ended zone loses its permits and `binds_emergencies` without a warning once another zone has its row number, and perhaps once its closure is archived.
-- `wasAddedBeside` may give a permit to a `#2 NAME` with the same outline that 0.4.0 added after the grant.
+| lead | outcome |
+|---|---|
+| A permit for only one of two activations passes to the next, if both have ended. In the other order, `binds_emergencies` vanishes without a warning | Fixed. Such a closure is *uncertain*: it causes the warning and passes on only `binds_emergencies`. `permitOfOneEndedActivationDoesNotPassToTheNext` |
+| An ended zone loses its permits and `binds_emergencies` without a warning once another zone has its row number | Fixed in the same way. Keeping its exemptions was rejected, since a revocation by that reference would have missed it. `endedZoneWarnsAfterAnotherZoneHasTakenItsRow` |
+| A `#2 NAME` with the same outline, which 0.4.0 added after a grant, gets the permit | Fixed: a closure with an order number keeps its own permits. `numberedClosureOfTheEarlierReleaseGetsNoPermits` |
+| A held older sync can cancel a zone that a later one left unchanged | [Open](bug-unchanged-sync-leaves-no-record.md) |
+
+By reading, an archive also ends the permits of an ended zone, because it removes the only plan that has them. The manual now says so.

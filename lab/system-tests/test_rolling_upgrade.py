@@ -253,17 +253,15 @@ def test_new_plan_fields_need_a_finalization_which_may_skip_a_version() -> None:
         check_messages_and_digests(cluster)
 
 
-@pytest.mark.known_bug("mixed-cluster-sync-drops-permits")
 def test_sync_of_the_earlier_release_keeps_the_permits_of_equally_named_zones() -> None:
-    def create_zone(west: float) -> Json:
+    def create_zone(west: float, properties: Json) -> Json:
         ring = [[west, 32.78], [west + 0.01, 32.78], [west + 0.01, 32.79], [west, 32.79], [west, 32.78]]
-        return {
-            "type": "Feature",
-            "properties": {"name": "Prison"},
-            "geometry": {"type": "Polygon", "coordinates": [ring]},
-        }
+        return {"type": "Feature", "properties": properties, "geometry": {"type": "Polygon", "coordinates": [ring]}}
 
-    zones = {"type": "FeatureCollection", "features": [create_zone(-96.8), create_zone(-96.6)]}
+    names = ["Prison", "Prison", "Port (2/2)", "a" * 110, "b" * 200]
+    labels = [*({"name": name} for name in names), {"id": "first"}, {"id": "second"}]
+    features = [create_zone(-96.8 + 0.1 * index, label) for index, label in enumerate(labels)]
+    zones = {"type": "FeatureCollection", "features": [*features, features[0]]}
     request = {"operator": "caa", "source": "national", "zones": zones}
     with Cluster(region_count=1, launcher=get_previous_launcher()) as cluster:
         cluster.require_answer("/v1/zones/sync", request)
@@ -271,8 +269,11 @@ def test_sync_of_the_earlier_release_keeps_the_permits_of_equally_named_zones() 
         for launcher in (CURRENT_LAUNCHER, get_previous_launcher()):
             cluster.terminate_nodes()
             start_nodes(cluster, launcher)
-            changes = cluster.require_answer("/v1/zones/sync", request)["changes"]
-        assert changes == []
+            assert cluster.require_answer("/v1/zones/sync", request)["changes"] == []
+            # Only the upgraded node's sync files anything, whose references the earlier release must find.
+            if launcher == CURRENT_LAUNCHER:
+                zones["features"].insert(0, create_zone(-97, {"name": "Prison"}))
+                assert cluster.require_answer("/v1/zones/sync", request)["changes"] != []
 
 
 def test_release_refuses_a_later_cluster_version() -> None:

@@ -122,6 +122,105 @@ class ZoneIdentityClusterTest extends AbstractFlightClusterTest {
     assertThat(states).allMatch(state -> state.charAt(expected.startsWith("x") ? 0 : 3) != '.');
   }
 
+  /** A sync of release 0.4.0 finds a zone by the reference that the importer gives its plan. */
+  @ParameterizedTest
+  @CsvSource({
+    "a::0:1 a::3:4, a::0:1 a::3:4, P..x...., a|#2 a",
+    "a::0:1 a::3:4, a::6:7 a::3:4 a::0:1, P..x..x., a|#2 a|#3 a",
+    ":1:0:1 :2:3:4, :2:3:4 :1:0:1, P..x...., area|#2 area",
+    "a::0:1 a::0:1, a::0:1 a::0:1, P......., a|#2 a",
+    "a_(2/2)::0:1, a_(2/2)::0:2, PP......, a (2/2)"
+  })
+  void keepsTheReferencesOfTheEarlierReleaseUntilFinalization(
+      String first, String second, String expected, String references) throws IOException {
+    runSync(createVersion5Proxy(), parseFile(first));
+    source.changePermits(0, _ -> PERMITS);
+
+    CommandResult result = runSync(createVersion5Proxy(), parseFile(second));
+
+    assertThat(result.exitCode()).as("%s", result).isZero();
+    assertThat(readState()).isEqualTo(expected);
+    List<ListedPlan> plans = source.listPlans();
+    assertThat(plans)
+        .extracting(listed -> listed.reference().replace("zones/ch/", ""))
+        .containsExactlyInAnyOrder(references.split("\\|"));
+    runSync(createVersion5Proxy(), parseFile(second));
+    assertThat(source.listPlans()).isEqualTo(plans);
+    source.syncZones(parseFile(second));
+    assertThat(readState()).isEqualTo(expected);
+  }
+
+  @Test
+  void unnamedZoneKeepsItsPermitsAcrossNewTimesBeforeFinalization() throws IOException {
+    runSync(createVersion5Proxy(), parseFile(":1:0:1 :2:3:4"));
+    source.changePermits(0, _ -> PERMITS);
+    Map<String, Object> times = Map.of("end_time", Instant.now().plusSeconds(86_400));
+
+    runSync(
+        createVersion5Proxy(),
+        List.of(createZone("", "2", 3, 4), createZone("", "1", 0, 1, times)));
+
+    assertThat(readState()).isEqualTo("P..x....");
+  }
+
+  @Test
+  void numberedClosureOfTheEarlierReleaseGetsNoPermits() throws IOException {
+    Instant tomorrow = Instant.now().plusSeconds(86_400);
+    List<Map<String, Object>> file =
+        List.of(
+            createZone("a", "", 0, 1, Map.of("end_time", tomorrow)),
+            createZone("a", "", 0, 1, Map.of("start_time", tomorrow.plusSeconds(600))));
+    source.syncZones(file.subList(0, 1));
+    source.changePermits(0, _ -> PERMITS);
+    clients.submitPlan(importPlans(file).getLast().withReference("zones/ch/#2 a"));
+
+    source.syncZones(file);
+
+    assertThat(readState()).isEqualTo("P.......");
+    assertThat(ZoneSource.findPermits(source.listPlans(), 0, tomorrow.plusSeconds(900)))
+        .isEqualTo(Permits.NONE);
+  }
+
+  @Test
+  void endedZoneWarnsAfterAnotherZoneHasTakenItsRow() throws IOException {
+    submitEndedClosure("1", PERMITS, -300);
+    source.syncZones(parseFile(":1:3:4"));
+
+    ZoneSyncAnswer answer = source.syncZones(parseFile(":1:3:4 :2:0:1"));
+
+    assertThat(readState()).isEqualTo("B..B....");
+    assertThat(answer.warnings()).anyMatch(warning -> warning.contains("gets no permits"));
+  }
+
+  /** Both closures are filed before either ends. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void permitOfOneEndedActivationDoesNotPassToTheNext(boolean isPermitFirst) throws IOException {
+    submitEndedClosure("R-12 (1/2)", isPermitFirst ? PERMITS : Permits.NONE, 3600);
+    submitEndedClosure("R-12 (2/2)", isPermitFirst ? Permits.NONE : PERMITS, 7200);
+    Instant tomorrow = Instant.now().plusSeconds(86_400);
+    SubmissionProxy proxy =
+        createProxy("/v1/recovery", answer -> answer.put("service_time", tomorrow.toString()));
+
+    CommandResult result = runSync(proxy, parseFile("R-12::0:1"));
+
+    assertThat(result.toString()).contains("gets no permits");
+    assertThat(ZoneSource.findPermits(source.listPlans(), 0, tomorrow.plusSeconds(900)))
+        .isEqualTo(new Permits(List.of(), true));
+  }
+
+  /** Expects the known issue unchanged-sync-leaves-no-record. */
+  @Test
+  void lateCopyStillCancelsAZoneThatALaterSyncLeftUnchanged() {
+    source.syncZones(parseFile("a::0:1 b::3:4"));
+    Instant asOf = source.readSeparatingTime();
+    source.syncZones(parseFile("a::0:1 b::3:4"));
+
+    source.syncZones(parseFile("a::0:1"), asOf);
+
+    assertThat(readState()).isEqualTo("x.......");
+  }
+
   @Test
   void nextActivationKeepsThePermitsOfTheEndedOne() throws IOException {
     Plan zone = importPlans(parseFile("R-12::0:1")).getFirst();
@@ -303,20 +402,35 @@ class ZoneIdentityClusterTest extends AbstractFlightClusterTest {
   void commandKeepsAZoneThatWasAddedAfterItsStart() throws IOException {
     AtomicBoolean hasSynced = new AtomicBoolean();
     SubmissionProxy proxy =
-        new SubmissionProxy(
-            source.client(),
-            cluster.cluster.getTopology().nodes().getFirst(),
-            _ -> {},
-            (target, answer) -> {
-              if (target.equals("/v1/recovery") && !hasSynced.getAndSet(true)) {
+        createProxy(
+            "/v1/recovery",
+            answer -> {
+              if (!hasSynced.getAndSet(true)) {
                 source.syncZones(parseFile("a::0:1 b::3:4"));
-                ((ObjectNode) answer).put("service_time", Instant.now().minusSeconds(3).toString());
+                answer.put("service_time", Instant.now().minusSeconds(3).toString());
               }
-              return answer;
             });
 
     assertThat(runSync(proxy, parseFile("a::0:1 c::6:7")).exitCode()).isOne();
     assertThat(readState()).isEqualTo("x..x..x.");
+  }
+
+  private SubmissionProxy createVersion5Proxy() {
+    return createProxy(
+        "/v1/status", answer -> answer.withObjectProperty("cluster_version").put("active", 5));
+  }
+
+  private SubmissionProxy createProxy(String path, Consumer<ObjectNode> editAnswer) {
+    return new SubmissionProxy(
+        source.client(),
+        cluster.cluster.getTopology().nodes().getFirst(),
+        _ -> {},
+        (target, answer) -> {
+          if (target.equals(path)) {
+            editAnswer.accept((ObjectNode) answer);
+          }
+          return answer;
+        });
   }
 
   private String readState() {

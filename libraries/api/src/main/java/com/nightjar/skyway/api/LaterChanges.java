@@ -63,7 +63,9 @@ final class LaterChanges {
             && predecessors.stream()
                 .anyMatch(other ->
                     other != closure && other.plan.reference().equals(closure.plan.reference()));
-    return (isAddition || closure.zoneReference.equals(zone.reference))
+    return (isAddition
+            || closure.zoneReference.equals(zone.reference)
+            || zone.hasPart(closure.plan.reference()))
         && zone.parts.stream().anyMatch(part -> comparison.hasSameEffect(closure.plan, part));
   }
 

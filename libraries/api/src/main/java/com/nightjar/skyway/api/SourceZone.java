@@ -2,26 +2,34 @@ package com.nightjar.skyway.api;
 
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Closures;
+import com.nightjar.skyway.model.ClusterVersion;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.Permits;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanParts;
+import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.PublishedZone;
 import com.nightjar.skyway.model.References;
 import com.nightjar.skyway.model.RequestException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32;
 
-/** A zone in force of a sync's files. Its reference does not depend on the order of the files. */
+/**
+ * A zone in force of a sync's files. Its reference does not depend on the order of the files. Below
+ * {@link ClusterVersion#V6} its plans have <i>legacy references</i> instead, which number equal
+ * names in that order, because a sync of release 0.4.0 finds a zone's permits only by those.
+ */
 final class SourceZone {
   /** What the reference says about the zone. */
   enum Kind {
@@ -39,23 +47,29 @@ final class SourceZone {
   static final Pattern QUALIFIER = Pattern.compile(" \\[[^\\[]*]$");
 
   private static final Pattern DIGIT = Pattern.compile("\\d");
+  private static final Pattern ORDER_NUMBER = Pattern.compile("(?<=^zones/[^/]{1,32}/)(#\\d+ )+");
 
   /** Features that differ only in their times or reasons are parts of one zone. */
   private record Key(String label, String id, Set<Constraint> geometry) {}
 
-  /** The reference of each part, without its part number. */
+  /** The reference of each part, without its part number, from cluster version 6 on. */
   final String reference;
 
   /** The reference without a qualifier. */
   final String label;
 
+  /** The legacy reference without its numbers. An unnamed zone has a word for its kind. */
+  final String legacyLabel;
+
   final Kind kind;
   final boolean isNamed;
   final List<Plan> parts;
 
-  private SourceZone(String reference, String label, Kind kind, boolean isNamed, List<Plan> parts) {
+  private SourceZone(
+      String reference, String legacyLabel, Kind kind, boolean isNamed, List<Plan> parts) {
     this.reference = reference;
-    this.label = label;
+    label = QUALIFIER.matcher(reference).replaceFirst("");
+    this.legacyLabel = legacyLabel;
     this.kind = kind;
     this.isNamed = isNamed;
     this.parts = parts;
@@ -63,7 +77,12 @@ final class SourceZone {
 
   /** The references start with {@code prefix}. */
   static List<SourceZone> createZones(
-      String operator, String prefix, List<PublishedZone> zones, FreezeComparison comparison) {
+      String operator,
+      String prefix,
+      List<PublishedZone> zones,
+      FreezeComparison comparison,
+      ClusterVersion clusterVersion) {
+    Map<Plan, String> legacyReferenceByPlan = createLegacyReferences(prefix, zones);
     Map<Key, List<PublishedZone>> featuresByKey = new LinkedHashMap<>();
     for (PublishedZone zone : zones) {
       Set<Constraint> geometry = new HashSet<>();
@@ -107,15 +126,35 @@ final class SourceZone {
         identifier = formatChecksum(identifier, key);
       }
       String reference = createReference(prefix, identifier);
+      List<Plan> plans = features.stream().flatMap(feature -> feature.plans().stream()).toList();
+      List<Plan> legacyParts =
+          plans.stream()
+              .map(plan ->
+                  Plan.ofConstraints(
+                      operator,
+                      Objects.requireNonNull(legacyReferenceByPlan.get(plan)),
+                      plan.constraints()))
+              .toList();
       result.add(
           new SourceZone(
               reference,
-              QUALIFIER.matcher(reference).replaceFirst(""),
+              removeOrderNumber(References.removePartNumber(legacyParts.getFirst().reference())),
               kind,
               isNamed,
-              createParts(operator, reference, features)));
+              clusterVersion.compareTo(ClusterVersion.V6) < 0
+                  ? legacyParts
+                  : createParts(operator, reference, plans)));
     });
     return result;
+  }
+
+  /** Turns the legacy reference {@code zones/SOURCE/#2 NAME} into {@code zones/SOURCE/NAME}. */
+  static String removeOrderNumber(String reference) {
+    return ORDER_NUMBER.matcher(reference).replaceFirst("");
+  }
+
+  boolean hasPart(String partReference) {
+    return parts.stream().anyMatch(part -> part.reference().equals(partReference));
   }
 
   CellSet listCells() {
@@ -158,23 +197,42 @@ final class SourceZone {
     return "%s [%08x]".formatted(identifier, sum);
   }
 
-  /** A checksum keeps identifiers apart that differ only beyond the limit of a reference. */
+  /** The importer has numbered the equal names of each file, and this numbers those of several. */
+  @SuppressWarnings("IdentityHashMapUsage") // Two files can have equal plans.
+  private static Map<Plan, String> createLegacyReferences(
+      String prefix, List<PublishedZone> zones) {
+    Map<Plan, String> referenceByPlan = new IdentityHashMap<>();
+    Set<String> references = new HashSet<>();
+    for (PublishedZone zone : zones) {
+      for (Plan plan : zone.plans()) {
+        String name =
+            plan.reference().replace(References.escapePartNumber(zone.label()), zone.label());
+        String reference = createReference(prefix, name, PlanValidator.MAX_LABEL_LENGTH);
+        for (int number = 2; !references.add(reference); number++) {
+          reference =
+              createReference(prefix, "#" + number + " " + name, PlanValidator.MAX_LABEL_LENGTH);
+        }
+        referenceByPlan.put(plan, reference);
+      }
+    }
+    return referenceByPlan;
+  }
+
   private static String createReference(String prefix, String identifier) {
+    return createReference(prefix, identifier, References.MAX_UNNUMBERED_LENGTH);
+  }
+
+  /** A checksum keeps identifiers apart that differ only beyond {@code maxLength}. */
+  private static String createReference(String prefix, String identifier, int maxLength) {
     String reference = prefix + identifier;
-    return References.truncateText(reference, References.MAX_UNNUMBERED_LENGTH).equals(reference)
+    return References.truncateText(reference, maxLength).equals(reference)
         ? reference
-        : References.truncateText(reference, References.MAX_UNNUMBERED_LENGTH - 9)
+        : References.truncateText(reference, maxLength - 9)
             + " %08x".formatted(identifier.hashCode());
   }
 
-  private static List<Plan> createParts(
-      String operator, String reference, List<PublishedZone> features) {
-    List<List<Constraint>> parts =
-        features.stream()
-            .flatMap(feature -> feature.plans().stream())
-            .map(Plan::constraints)
-            .distinct()
-            .toList();
+  private static List<Plan> createParts(String operator, String reference, List<Plan> plans) {
+    List<List<Constraint>> parts = plans.stream().map(Plan::constraints).distinct().toList();
     return IntStream.range(0, parts.size())
         .mapToObj(index ->
             Plan.ofConstraints(

@@ -47,14 +47,25 @@ final class StoredClosure {
     return PlanParts.listCells(plan);
   }
 
+  /** Returns whether only the order of the files separated its legacy reference from another. */
+  boolean hasOrderNumber() {
+    return !SourceZone.removeOrderNumber(plan.reference()).equals(plan.reference())
+        && !plan.reference().startsWith(zoneReference);
+  }
+
+  long getEndSeconds() {
+    return Objects.requireNonNull(plan.findEnclosingWindow()).getEndSeconds();
+  }
+
   /**
    * Returns whether a sync added this closure beside {@code other}, of the same zone. It then lacks
-   * the zone's exemptions, although nobody has revoked them.
+   * the zone's exemptions, although nobody has revoked them. To release 0.4.0, one with an order
+   * number was another zone, with its own permits.
    */
   boolean wasAddedBeside(StoredClosure other) {
     return plan.replaces().isEmpty()
         && !other.plan.replaces().isEmpty()
         && (plan.reference().equals(other.plan.reference())
-            || listed.position().compareTo(other.listed.position()) > 0);
+            || (!hasOrderNumber() && listed.position().compareTo(other.listed.position()) > 0));
   }
 }

@@ -87,14 +87,17 @@ final class ZoneMatcher {
 
   /** Returns the unmatched closures with permits that a zone without predecessors may continue. */
   List<StoredClosure> listCandidates(SourceZone zone) {
-    return unmatched.stream()
-        .filter(closure -> !closure.permits.isDefault())
-        .filter(closure ->
-            closure.zoneReference.equals(zone.reference)
-                || (zone.isNamed && hasLabel(closure, zone))
-                || (closure.hasEnded
-                    ? listZonesWithGeometry(closure).contains(zone)
-                    : overlapsZone(closure, zone)))
+    return Stream.concat(
+            unmatched.stream()
+                .filter(closure -> !closure.permits.isDefault())
+                .filter(closure ->
+                    closure.zoneReference.equals(zone.reference)
+                        || (zone.isNamed && hasLabel(closure, zone))
+                        || (closure.hasEnded
+                            ? listZonesWithGeometry(closure).contains(zone)
+                            : overlapsZone(closure, zone))),
+            history.listUncertainClosures().stream()
+                .filter(closure -> listZonesWithGeometry(closure).contains(zone)))
         .toList();
   }
 
@@ -189,7 +192,7 @@ final class ZoneMatcher {
   }
 
   private static boolean hasLabel(StoredClosure closure, SourceZone zone) {
-    return closure.getLabel().equals(zone.label);
+    return closure.getLabel().equals(zone.label) || closure.getLabel().equals(zone.legacyLabel);
   }
 
   private Set<SourceZone> listZonesWithGeometry(StoredClosure closure) {

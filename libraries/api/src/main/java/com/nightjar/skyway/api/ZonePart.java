@@ -6,6 +6,7 @@ import com.nightjar.skyway.model.Permits;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
@@ -40,6 +41,10 @@ record ZonePart(
     List<StoredClosure> remaining = new ArrayList<>(predecessors);
     BiPredicate<StoredClosure, Integer> hasSameEffect =
         (closure, index) -> comparison.hasSameEffect(closure.plan, zone.parts.get(index));
+    BiPredicate<StoredClosure, Integer> hasSameReference =
+        (closure, index) -> closure.plan.reference().equals(zone.parts.get(index).reference());
+    // With legacy references, a repeated feature is a second part with the same effect.
+    assignClosures(remaining, closuresByPart, hasSameReference.and(hasSameEffect));
     assignClosures(remaining, closuresByPart, hasSameEffect);
     Permits zonePermits = intersectPermits(predecessors, predecessors, initialPermits);
     List<Permits> permitsByPart =
@@ -47,10 +52,7 @@ record ZonePart(
             .map(own -> intersectPermits(own, predecessors, zonePermits))
             .toList();
     List<Integer> unchangedCounts = closuresByPart.stream().map(List::size).toList();
-    assignClosures(
-        remaining,
-        closuresByPart,
-        (closure, index) -> closure.plan.reference().equals(zone.parts.get(index).reference()));
+    assignClosures(remaining, closuresByPart, hasSameReference);
     assignClosures(remaining, closuresByPart, (_, index) -> closuresByPart.get(index).isEmpty());
     List<ZonePart> parts = new ArrayList<>();
     for (int index = 0; index < zone.parts.size(); index++) {
@@ -61,6 +63,7 @@ record ZonePart(
               .intersectPermits(permitsByPart.get(index));
       List<StoredClosure> equal =
           own.subList(0, unchangedCounts.get(index)).stream()
+              .sorted(Comparator.comparing(closure -> closure.listed.position()))
               .filter(closure ->
                   closure.plan.constraints().stream()
                       .allMatch(freeze -> Closures.getPermits(freeze).equals(permits)))

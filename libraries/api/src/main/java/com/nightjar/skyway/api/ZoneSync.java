@@ -3,6 +3,7 @@ package com.nightjar.skyway.api;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Closures;
+import com.nightjar.skyway.model.ClusterVersion;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Permits;
@@ -63,6 +64,9 @@ public final class ZoneSync {
     Airspace getAirspace();
 
     Instant readServiceTime();
+
+    /** Returns the active one. */
+    ClusterVersion readClusterVersion();
 
     /**
      * Returns a page with content that reflects every acknowledged plan. Later calls reflect it.
@@ -149,7 +153,9 @@ public final class ZoneSync {
     comparison = new FreezeComparison(service.getAirspace(), service.readServiceTime());
     laterChanges = new LaterChanges(service, requestTime, comparison);
     String prefix = REFERENCE_PREFIX + source + "/";
-    List<SourceZone> zones = SourceZone.createZones(operator, prefix, publishedZones, comparison);
+    List<SourceZone> zones =
+        SourceZone.createZones(
+            operator, prefix, publishedZones, comparison, service.readClusterVersion());
     zoneCount = publishedZones.stream().mapToInt(zone -> zone.plans().size()).sum();
     SourceHistory history = new SourceHistory(prefix, zones, comparison);
     String after = null;

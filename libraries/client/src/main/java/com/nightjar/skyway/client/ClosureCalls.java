@@ -1,5 +1,6 @@
 package com.nightjar.skyway.client;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.ListingAnswer;
 import com.nightjar.skyway.api.PlanAnswer;
@@ -9,6 +10,7 @@ import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Amendments;
 import com.nightjar.skyway.model.AreaSelection;
 import com.nightjar.skyway.model.Closures;
+import com.nightjar.skyway.model.ClusterVersion;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Permits;
@@ -137,6 +139,12 @@ final class ClosureCalls {
     @Override
     public Instant readServiceTime() {
       return client.readServiceTime();
+    }
+
+    @Override
+    public ClusterVersion readClusterVersion() {
+      return ClusterVersion.findNearest(
+          client.readJson("/v1/status", JsonNode.class).at("/cluster_version/active").asInt());
     }
 
     @Override

@@ -11,6 +11,7 @@ import com.nightjar.skyway.importer.ImportOptions;
 import com.nightjar.skyway.importer.ZoneImporter;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Closures;
+import com.nightjar.skyway.model.ClusterVersion;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
@@ -59,6 +60,7 @@ public final class ZoneSyncService {
   private static final int MAX_CLOSED_CELL_COUNT = 2_000_000;
 
   private final Supplier<Airspace> airspace;
+  private final Supplier<ClusterVersion> clusterVersion;
   private final ReplicaCalls replica;
   private final PlanService plans;
   private final ListingService listings;
@@ -68,12 +70,14 @@ public final class ZoneSyncService {
 
   public ZoneSyncService(
       Supplier<Airspace> airspace,
+      Supplier<ClusterVersion> clusterVersion,
       ReplicaCalls replica,
       PlanService plans,
       ListingService listings,
       ReadService reads,
       Executor workers) {
     this.airspace = airspace;
+    this.clusterVersion = clusterVersion;
     this.replica = replica;
     this.plans = plans;
     this.listings = listings;
@@ -161,6 +165,11 @@ public final class ZoneSyncService {
     @Override
     public Instant readServiceTime() {
       return Instant.EPOCH.plusNanos(replica.getTimeNanos());
+    }
+
+    @Override
+    public ClusterVersion readClusterVersion() {
+      return clusterVersion.get();
     }
 
     @Override

@@ -29,7 +29,7 @@ A reviewer (a model) who wrote none of them read these changes between fd3020e6 
 
 ## Changes for 0.5.0
 
-A reviewer (a model) who wrote none of them read every test, checker and harness that lost lines between 0bcf13ce and 69b2e16a, and ran nothing. Three were slightly weaker. `ListingReader` has since been repaired: it keeps a plan at or below its cursor.
+A reviewer (a model) who wrote none of them read every test, checker and harness that lost lines between 0bcf13ce and 69b2e16a, and ran nothing. Three were slightly weaker, and have since been repaired: `ListingReader` keeps a plan at or below its cursor, `ZoneImportTest` expects the refusal for a flight, and the interrupted sync runs with and without growth.
 
 | file | change | judgement |
 |---|---|---|

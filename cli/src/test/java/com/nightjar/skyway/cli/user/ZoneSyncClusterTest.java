@@ -47,7 +47,6 @@ import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each test has its own operator. A zone's index selects its place. */
 class ZoneSyncClusterTest extends AbstractFlightClusterTest {
@@ -73,15 +72,22 @@ class ZoneSyncClusterTest extends AbstractFlightClusterTest {
         .containsExactly("zones/other/c");
   }
 
-  /** Two zones exchange their areas, and a third is renamed. All grow, so that takes 6 plans. */
+  /** Two zones exchange their areas, and a third is renamed. */
   @ParameterizedTest
-  @ValueSource(ints = {0, 1, 2, 3, 4, 5})
-  void interruptedRunOpensNothingAndIsCompletedByTheNext(int savedCount) throws IOException {
-    String operator = "interrupted-" + savedCount;
+  @CsvSource({"false, 5", "true, 6"})
+  void interruptedRunOpensNothingAndIsCompletedByTheNext(boolean growsZones, int planCount)
+      throws IOException {
+    for (int savedCount = 0; savedCount < planCount; savedCount++) {
+      interruptRun(growsZones, planCount, savedCount);
+    }
+  }
+
+  private void interruptRun(boolean growsZones, int planCount, int savedCount) throws IOException {
+    String operator = "interrupted-%b-%d".formatted(growsZones, savedCount);
     runSync(operator, formatFile(formatZone("a", 0), formatZone("b", 1), formatZone("c", 2)));
     String file =
         formatFile(formatZone("a", 1), formatZone("b", 0), formatZone("d", 2))
-            .replace(".01", ".02");
+            .replace(".01", growsZones ? ".02" : ".01");
     AtomicInteger submissionCount = new AtomicInteger();
 
     CommandResult result =
@@ -101,7 +107,7 @@ class ZoneSyncClusterTest extends AbstractFlightClusterTest {
 
     assertThat(result.exitCode()).as("%s", result).isNotZero();
     assertThat(listClosedIndexes(operator)).containsOnly(0, 1, 2);
-    assertThat(listActions(runSync(operator, file))).hasSize(6 - savedCount);
+    assertThat(listActions(runSync(operator, file))).hasSize(planCount - savedCount);
     assertThat(listClosedIndexes(operator)).containsExactly(0, 1, 2);
   }
 

@@ -100,6 +100,25 @@ class ZoneImportTest {
         .hasMessageContainingAll("stadium", "--ground-elevation-m");
   }
 
+  /** A closure gets a margin instead, which {@link ZoneImporterTest} covers. */
+  @Test
+  void refusesAFlightWithHeightsAboveBothSeaLevelAndTheEllipsoid() {
+    String route =
+        """
+        {"type": "Feature", "geometry": {"type": "LineString", "coordinates": [[2, 49, 50], [2.01, 49, 50]]}},
+        """;
+    String file =
+        ED_318
+            .replace("AGL", "AMSL")
+            .replace("[{\"type\": \"Feature\",", "[" + route + "{\"type\": \"Feature\",");
+    fixture.start = ImportFixture.NOW;
+    fixture.speed = 10.0;
+    fixture.groundMeters = 0.0;
+
+    assertThatThrownBy(() -> fixture.importText(file))
+        .hasMessageContainingAll("heights above both", "split the file");
+  }
+
   @Test
   void makesNoPlanForAnUnrestrictedOrExpiredZone() {
     for (String zone :

@@ -33,7 +33,7 @@ While positions lag, a closure whose window starts in the past also names the fl
 
 ## Where it is read
 
-The engine answers at an exact position for a few seconds, so a live feed asks it as before. A position that is 2 s below the page's is read from the stores, without asking the engine.
+The engine answers at an exact position for a few seconds, so a live feed asks it as before. A position that is 2 s below the page's is read from the stores, without asking the engine, in [one scan for each zone](bug-replay-scans-zone-for-each-closure.md).
 That scan omits archived plans, which ended before any position at which a feed may start. Early events still skip a closure that is known to be lifted, because the lifting is never sent early.
 
 ## Sweep

@@ -10,7 +10,7 @@ import com.nightjar.skyway.model.PlanRecord;
 import com.nightjar.skyway.replica.PlanPage;
 import com.nightjar.skyway.replica.ReadBound;
 import com.nightjar.skyway.replica.ReadResult;
-import com.nightjar.skyway.server.read.ClosureFinder;
+import com.nightjar.skyway.server.read.CoveredFlightSearch;
 import com.nightjar.skyway.server.request.Futures;
 import com.nightjar.skyway.server.request.RemovedPlans;
 import com.nightjar.skyway.server.request.ReplicaCalls;
@@ -23,6 +23,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -49,10 +50,16 @@ final class FeedPage {
   }
 
   /**
-   * Each closure takes queries of its own, and a subscriber gets no event before its page is
+   * A recent closure takes queries of its own, and a subscriber gets no event before its page is
    * resolved.
    */
   private static final int MAX_CLOSURE_COUNT = 16;
+
+  /** The older closures of a zone share one scan. */
+  private static final int MAX_ZONE_COUNT = 64;
+
+  /** Bounds the ids in all notices of a page with more than {@link #MAX_CLOSURE_COUNT} closures. */
+  private static final int MAX_COVERED_COUNT = 1 << 18;
 
   /** What one operator is told, or the authority. Most audiences have no subscriber. */
   private static final class Audience {
@@ -71,7 +78,6 @@ final class FeedPage {
   }
 
   private final long start;
-  private final ReadResult<PlanPage> result;
   private final ReadBound bound;
   private final Set<Long> withdrawalPositions = new HashSet<>();
   private final Map<PlanId, Long> positionByNamedPlan = new ConcurrentHashMap<>();
@@ -80,11 +86,16 @@ final class FeedPage {
   private final Audience authority = new Audience();
   private final Map<String, Audience> audienceByOperator = new HashMap<>();
 
+  /** Only {@link #resolveEffects} shortens it. */
+  private ReadResult<PlanPage> result;
+
+  private int coveredCount;
+
   /** {@code bound} finds the targets of the plans. */
   FeedPage(long start, ReadResult<PlanPage> result, ReadBound bound) {
     this.start = start;
     this.bound = bound;
-    this.result = limitClosures(result);
+    this.result = result;
   }
 
   /** Returns the position above which the page starts. */
@@ -110,10 +121,12 @@ final class FeedPage {
    * #listNotices}.
    */
   CompletableFuture<FeedPage> resolveEffects(
-      RequestContext context, ReplicaCalls replica, ClosureFinder closures) {
-    List<PlanRecord> records = result.value().records();
+      RequestContext context, ReplicaCalls replica, CoveredFlightSearch search) {
+    selectClosures(search);
     List<PlanId> targetIds =
-        records.stream().flatMap(record -> record.decided().listReplacedIds().stream()).toList();
+        listRecords().stream()
+            .flatMap(record -> record.decided().listReplacedIds().stream())
+            .toList();
 
     Map<PlanId, String> ownerByTarget = new ConcurrentHashMap<>();
     Set<PlanId> closureIds = ConcurrentHashMap.newKeySet();
@@ -144,37 +157,57 @@ final class FeedPage {
                 context,
                 targetIds.stream().filter(id -> !ownerByTarget.containsKey(id)).toList()))
         .thenAccept(stubs -> stubs.values().forEach(stub -> addTarget.accept(stub.decided())))
-        .thenAccept(_ -> records.forEach(record -> addVerdict(record, ownerByTarget)))
         .thenCompose(_ ->
             Futures.visitAll(
-                closureRecords.iterator(),
+                List.copyOf(closureRecords).iterator(),
                 record ->
-                    closures.visitCoveredFlights(
-                        context,
-                        record.decided(),
-                        result.through(),
-                        flight -> {
-                          positionByNamedPlan.put(flight.getId(), flight.position());
-                          getNotices(record, getOwner(flight))
-                              .forEach(notice -> notice.covered().add(flight.getId()));
-                        })))
+                    record.getPosition() > getEnd()
+                        ? CompletableFuture.completedFuture(false)
+                        : search.visitCoveredFlights(
+                            record.decided(), flight -> addCoveredFlight(record, flight))))
+        .thenCompose(_ -> search.scanStores())
+        .thenAccept(_ -> listRecords().forEach(record -> addVerdict(record, ownerByTarget)))
         .thenCompose(_ ->
             Futures.visitAll(
-                (closureIds.isEmpty() ? List.<PlanRecord>of() : records).iterator(),
+                (closureIds.isEmpty() ? List.<PlanRecord>of() : listRecords()).iterator(),
                 record ->
                     Futures.visitAll(
                         record.decided().listReplacedIds().stream()
                             .filter(closureIds::contains)
                             .iterator(),
-                        id -> addReopening(context, replica, closures, record, id))))
+                        id -> addReopening(context, replica, search, record, id))))
+        .thenCompose(_ -> search.scanStores())
         .thenApply(_ -> this);
+  }
+
+  private List<PlanRecord> listRecords() {
+    return result.value().records();
+  }
+
+  /** Leaves the last closures to the next page, if those of this one cover too many flights. */
+  private void addCoveredFlight(PlanRecord record, DecidedPlan flight) {
+    if (record.getPosition() > getEnd()) {
+      return;
+    }
+    positionByNamedPlan.put(flight.getId(), flight.position());
+    for (Notice notice : getNotices(record, getOwner(flight))) {
+      coveredCount += notice.covered().add(flight.getId()) ? 1 : 0;
+    }
+    while (coveredCount > MAX_COVERED_COUNT && closureRecords.size() > MAX_CLOSURE_COUNT) {
+      PlanRecord last = closureRecords.removeLast();
+      endBeforeRecord(listRecords().indexOf(last));
+      Stream.concat(Stream.of(authority), audienceByOperator.values().stream())
+          .map(audience -> audience.notices.remove(last.getPosition()))
+          .filter(Objects::nonNull)
+          .forEach(notice -> coveredCount -= notice.covered().size());
+    }
   }
 
   /** Reads the closure again, because all those of a page could exceed the memory. */
   private CompletableFuture<Boolean> addReopening(
       RequestContext context,
       ReplicaCalls replica,
-      ClosureFinder closures,
+      CoveredFlightSearch search,
       PlanRecord record,
       PlanId id) {
     List<DecidedPlan> found = new CopyOnWriteArrayList<>();
@@ -185,11 +218,9 @@ final class FeedPage {
                 found.iterator(),
                 closure -> {
                   PlanId publicId = closure.plan().decodePlan().isPrivate() ? PlanId.REDACTED : id;
-                  return closures.visitReopenedFlights(
-                      context,
+                  return search.visitReopenedFlights(
                       closure,
                       record.decided(),
-                      result.through(),
                       flight ->
                           getNotices(record, getOwner(flight))
                               .forEach(notice -> notice.reopened().add(publicId)));
@@ -264,10 +295,12 @@ final class FeedPage {
     return PlanCodec.decodeOperator(plan.plan().content());
   }
 
-  /** Fills {@link #closureRecords}, and ends the page before a closure beyond their limit. */
-  private ReadResult<PlanPage> limitClosures(ReadResult<PlanPage> whole) {
-    List<PlanRecord> records = whole.value().records();
+  /** Fills {@link #closureRecords}, and ends the page before a closure beyond the limits. */
+  private void selectClosures(CoveredFlightSearch search) {
+    List<PlanRecord> records = listRecords();
     CellGroups buffer = new CellGroups();
+    Set<Integer> homeZones = new HashSet<>();
+    int engineClosureCount = 0;
     for (int index = 0; index < records.size(); index++) {
       PlanRecord record = records.get(index);
       // A lifting is never sent early, so neither is the closure that it lifts.
@@ -278,16 +311,23 @@ final class FeedPage {
       if (!isReported || !hasClosure(record.decided(), buffer)) {
         continue;
       }
-      if (closureRecords.size() == MAX_CLOSURE_COUNT) {
-        return new ReadResult<>(
-            whole.through(),
-            PlanPage.mergePages(List.of(whole.value()), index),
-            whole.isStale(),
-            whole.costMicros());
+      homeZones.add(record.decided().getId().getHomeZone());
+      engineClosureCount += search.usesEngine(record.getPosition()) ? 1 : 0;
+      if (engineClosureCount > MAX_CLOSURE_COUNT || homeZones.size() > MAX_ZONE_COUNT) {
+        endBeforeRecord(index);
+        return;
       }
       closureRecords.add(record);
     }
-    return whole;
+  }
+
+  private void endBeforeRecord(int index) {
+    result =
+        new ReadResult<>(
+            result.through(),
+            PlanPage.mergePages(List.of(result.value()), index),
+            result.isStale(),
+            result.costMicros());
   }
 
   /** Like {@link Plan#isFlight}, without an object for each reservation. */

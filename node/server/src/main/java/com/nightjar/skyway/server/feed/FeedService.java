@@ -14,7 +14,7 @@ import com.nightjar.skyway.replica.ReadBound;
 import com.nightjar.skyway.replica.ReadResult;
 import com.nightjar.skyway.server.cluster.Lineage;
 import com.nightjar.skyway.server.limits.SharedQuota;
-import com.nightjar.skyway.server.read.ClosureFinder;
+import com.nightjar.skyway.server.read.CoveredFlightSearch;
 import com.nightjar.skyway.server.request.Disclosure;
 import com.nightjar.skyway.server.request.Failures;
 import com.nightjar.skyway.server.request.Futures;
@@ -71,8 +71,6 @@ public final class FeedService {
   private final Executor workers;
   private final Supplier<Lineage> lineageSource;
   private final Disclosure disclosure;
-  private final ClosureFinder closures;
-  private final ClosureFinder earlyClosures;
   private final FeedTail tail;
   private final PartitionLag lag;
   private final SharedQuota subscribers = new SharedQuota("feed subscribers", MAX_SUBSCRIBER_COUNT);
@@ -94,8 +92,6 @@ public final class FeedService {
     this.scheduler = scheduler;
     this.workers = workers;
     disclosure = new Disclosure(airspace, replica);
-    closures = new ClosureFinder(airspace, replica);
-    earlyClosures = new ClosureFinder(airspace, replica, /* toleratesOutage= */ true);
     RequestContext context =
         new RequestContext(
             Caller.UNRESTRICTED,
@@ -164,12 +160,16 @@ public final class FeedService {
       RequestContext context, Query.Listing listing, ReadBound bound) {
     return replica
         .runQuery(context, listing, bound)
-        .thenCompose(result ->
-            bound.equals(UNORDERED)
-                ? new FeedPage(listing.after(), result, bound)
-                    .resolveEffects(context, replica, earlyClosures)
-                : new FeedPage(listing.after(), result, ReadBound.ofSession(result.through()))
-                    .resolveEffects(context, replica, closures));
+        .thenCompose(result -> {
+          boolean isEarly = bound.equals(UNORDERED);
+          return new FeedPage(
+                  listing.after(), result, isEarly ? bound : ReadBound.ofSession(result.through()))
+              .resolveEffects(
+                  context,
+                  replica,
+                  new CoveredFlightSearch(
+                      airspace.get(), replica, context, result.through(), isEarly));
+        });
   }
 
   /** One subscriber's position. It has at most one read in progress, which gives backpressure. */

@@ -12,6 +12,7 @@ import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.replica.Acknowledgement;
 import com.nightjar.skyway.replica.PlanFilter;
 import com.nightjar.skyway.replica.PlanPage;
@@ -42,6 +43,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -358,6 +360,55 @@ class FeedOutageTest {
   }
 
   @Test
+  void replayScansAZoneOnceForAllClosuresAndOnceForAllReopenings() {
+    AtomicInteger scanCount = new AtomicInteger();
+    fault =
+        (query, _, _) -> {
+          if (query instanceof Query.Listing listing
+              && listing.filter() instanceof PlanFilter.InArea
+              && listing.limit() > 0) {
+            scanCount.incrementAndGet();
+          }
+          return false;
+        };
+    List<PlanId> closures =
+        IntStream.range(0, 50).mapToObj(index -> saveFreeze("city" + index)).toList();
+    closures.forEach(id -> savePlan("faa", "\"replaces\": [\"" + id + "\"]"));
+    withdrawFlight();
+    saveFreeze("faa");
+    replica.advancePositions(10);
+    PlanId later = savePlan("acme", "\"reservations\": [{\"layers\": [2], " + formatArea() + "}]");
+
+    List<FeedEvent> events = replayEvents(Scope.PLANS, 103);
+
+    assertThat(events.subList(1, 51)).allMatch(event -> event.covered().equals(List.of(flight)));
+    assertThat(events.subList(51, 101).stream().flatMap(event -> event.reopened().stream()))
+        .isEqualTo(closures);
+    assertThat(events.getLast().plan().id()).isEqualTo(later);
+    assertThat(scanCount).hasValue(2);
+  }
+
+  /** The covered flights exceed the limit of one page. */
+  @Test
+  void replaysEveryFlightUnderManyLargeClosures() {
+    for (int index = 1; index < 800; index++) {
+      savePlan(
+          "acme",
+          "\"reservations\": [{\"layers\": [2], %s}]".formatted(formatArea(index, index + 1)));
+    }
+    String freeze = "\"constraints\": [{\"type\": \"freeze\", " + formatArea(0, 800) + "}]";
+    List<PlanId> closures =
+        IntStream.range(0, 400).mapToObj(index -> savePlan("city" + index, freeze)).toList();
+    replica.advancePositions(10);
+    withdrawFlight();
+
+    List<FeedEvent> events = replayEvents(Scope.PLANS, 1201).subList(800, 1200);
+
+    assertThat(events).extracting(event -> event.plan().id()).isEqualTo(closures);
+    assertThat(events).allMatch(event -> event.covered().size() == 800);
+  }
+
+  @Test
   void sendsClosureThatHasEndedByTheNodesClock() {
     saveFreeze("faa");
     replica.setServiceSeconds(TestServer.WINDOW.getEndSeconds() + 400);
@@ -492,10 +543,16 @@ class FeedOutageTest {
   }
 
   private static String formatArea() {
+    Window window = TestServer.WINDOW;
+    return formatArea(0, (window.getEndSeconds() - window.getStartSeconds()) / 60);
+  }
+
+  /** The minutes count from the start of {@link TestServer#WINDOW}. */
+  private static String formatArea(long startMinutes, long endMinutes) {
     return "\"cells\": [\"%s\"], \"start\": \"%s\", \"end\": \"%s\""
         .formatted(
             Cells.formatCell(TestServer.CELL),
-            Instant.ofEpochSecond(TestServer.WINDOW.getStartSeconds()),
-            Instant.ofEpochSecond(TestServer.WINDOW.getEndSeconds()));
+            Instant.ofEpochSecond(TestServer.WINDOW.getStartSeconds() + 60 * startMinutes),
+            Instant.ofEpochSecond(TestServer.WINDOW.getStartSeconds() + 60 * endMinutes));
   }
 }

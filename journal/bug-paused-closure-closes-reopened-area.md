@@ -7,6 +7,6 @@ Found by an independent tester (a model). A node paused for under 4 s between a 
 
 Cause: the plan could get a position up to 5 s after its read. Fix: [a lease that other requests wait for](closure-leases.md).
 
-Tests: `ClosureFilingTest.requestThatPausesAfterItsReadDoesNotCloseAReopenedArea` and `RepeatedClosureClusterTest.answerFollowsTheLeasesOfConcurrentRequests`. The tester's script showed the fault on 0.4.0, and passes its 12 rounds.
+Tests: `ClosureFilingTest.requestThatPausesAfterItsReadDoesNotCloseAReopenedArea` and `RepeatedClosureClusterTest.reopeningFollowsTheLeasesOfConcurrentRequests`. The tester's script showed the fault on 0.4.0, and passes its 12 rounds.
 
-Cost: the answer to a first closure takes 250 ms longer. K9's other case stays, as the API promises: a resend whose session covers a reopening within 2 s of its `as_of` cannot be told from a new request.
+Cost: a reopening waits until a first closure is 250 ms old. [Two cases stay](bug-slow-closure-closes-reopened-area.md).

@@ -18,14 +18,34 @@ Only the last was built; the others are reasoned.
 
 ## Design
 
-A first version gets no position more than L = 250 ms above its read. A request names a closure only after a read through L above that closure's first version.
-A request that missed the version V read below V, so its plan is below V + L or nowhere. V's request therefore sees and merges it before anyone has an id to cancel. No clock's accuracy and no length of a pause matters.
+A first version gets no position more than L = 250 ms above its read. A request that missed the version V read below V, so its plan is below V + L or nowhere.
+`GET /v1/closures/{id}`, which every reopening calls, reads through V + L, and so lists that plan too. No clock's accuracy and no length of a pause matters.
 
 A plan that misses its lease is not saved, and its request reads again. Its second and third leases have 1 s and 5 s, and nobody waits for those: a cluster whose reads lag by over 250 ms must still close areas.
 There, a pause in such an attempt can close a reopened area, which is the safe side.
 
-Cost: the answer to a first closure takes 250 ms longer. The freeze takes effect as early as before, and an extension pays nothing.
-The median of 11 rose from 55 to 324 ms, in one run of each build, with three regions on four shared cores.
+## Who waits
+
+At first the closure's own answer waited for V + L, and merged what it found. That is the urgent request, so the wait has moved to the reopening, which pays it only in a closure's first 250 ms.
+
+| median of 31 in ms; three alternating runs, three regions on three cores | 0.4.0 | the closure waits | the reopening waits |
+|---|---|---|---|
+| a first closure | 37, 32, 39 | 314, 308, 306 | 42, 37, 34 |
+| `GET /v1/closures/{id}` just after it | 19, 20, 21 | 22, 23, 23 | 268, 269, 267 |
+
+The reopening must now recognise a copy that nobody has merged, because its node failed after the filing. Bounds within a minute count at any distance, as in 0.4.0. Within the lease, an equal duration or an equal end suffices, which covers a delayed copy with relative times.
+A request that files a separate closure over an overlapping one first waits for that one's lease, so that it is not taken for such a copy.
+
+**A wrong guess.** We first took every overlapping first version within the lease for a copy. `delayedRequestDoesNotExtendShortenedClosure` failed: its user files a shorter plain freeze just after the answer, and the reopening lifted that too.
+A stored plan does not say which call filed it. Merging in the background after the answer has the same fault.
+
+**What the move costs.** Each of these needs two requests with equal labels within 250 ms, of which the later one's node fails or pauses between its filing and its next read. Each leaves more closed, and is as in 0.4.0.
+
+- If the two differ by over a minute in both duration and end, the reopening leaves the second.
+- A cancellation that skips `GET /v1/closures/{id}` leaves it.
+- A permit that is granted meanwhile is missing from the merged freeze.
+
+In the other direction, a plain freeze with a closure's reference and cells, filed within 250 ms of it with the same duration or end, is now reopened with it.
 
 ## Versions
 

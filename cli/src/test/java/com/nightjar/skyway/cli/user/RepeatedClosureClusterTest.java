@@ -274,10 +274,13 @@ class RepeatedClosureClusterTest {
 
   /** A concurrent request that has missed the freeze gets a position up to 250 ms above it. */
   @Test
-  void answerFollowsTheLeasesOfConcurrentRequests() {
+  void reopeningFollowsTheLeasesOfConcurrentRequests() {
     PlanAnswer answer = getClient().closeArea(createClosure(0, 3600));
 
-    assertThat(Positions.parsePosition("through", answer.appliedSet().through()))
+    List<PlanId> targets = getClient().readClosure(answer.id()).plans();
+
+    Plan cancellation = createClosure(0, 3600).withEffects(List.of(), List.of(), targets);
+    assertThat(Positions.parsePosition("position", clients.submitPlan(cancellation).position()))
         .isGreaterThanOrEqualTo(
             Positions.parsePosition("position", answer.position())
                 + Positions.createPosition(250_000, 0));

@@ -38,9 +38,9 @@ import org.jspecify.annotations.Nullable;
  * shows a single version that covers it, so the later of two concurrent requests merges both.
  *
  * <p>An extension is conditional on its targets. A first version has none, so its read gives it a
- * lease: it gets no position later than that after the read. No request names a closure before it
- * has read through the leases of all that may have missed its first version. So those are merged
- * before anyone can reopen it, however long their nodes pause.
+ * lease: it gets no position later than that after the read. {@link ClosureService#getClosure}
+ * reads through the leases of all requests that may have missed a first version. So a reopening
+ * cancels their freezes too, however long their nodes pause.
  */
 final class ClosureFiling {
   /** The wait for all verdicts together. */
@@ -50,7 +50,8 @@ final class ClosureFiling {
    * The leases of successive attempts. Only the first is awaited. The others close the area in a
    * cluster that is too slow for it.
    */
-  private static final List<Long> LEASE_MICROS = List.of(250_000L, 1_000_000L, 5_000_000L);
+  private static final List<Long> LEASE_MICROS =
+      List.of(ClosureVersion.LEASE_MICROS, 1_000_000L, 5_000_000L);
 
   private final Airspace airspace;
   private final ReplicaCalls replica;
@@ -123,7 +124,8 @@ final class ClosureFiling {
       }
     }
     if (targets.size() == 1 && coversRequest(targets.getFirst().window())) {
-      return confirmVersion(targets.getFirst(), listing.through());
+      ClosureVersion version = targets.getFirst();
+      return readOutcome(version.id(), version.position(), /* wasActive= */ true);
     }
     boolean isOpen = repeated.stream().noneMatch(ClosureVersion::isActive);
     boolean isCovered = targets.stream().anyMatch(target -> coversRequest(target.window()));
@@ -136,9 +138,14 @@ final class ClosureFiling {
         return readOutcome(version.id(), replacement.position(), /* wasActive= */ false);
       }
     }
-    return targets.isEmpty()
-        ? submitFirstVersion(listing.through())
-        : submitFreeze(window, targets, Long.MAX_VALUE);
+    if (!targets.isEmpty()) {
+      return submitFreeze(window, targets, Long.MAX_VALUE);
+    }
+    long leaseEnd = findLeaseEnd(listing);
+    position = Math.max(position, leaseEnd);
+    return leaseEnd > listing.through()
+        ? CompletableFuture.completedFuture(true)
+        : submitFirstVersion(listing.through());
   }
 
   /** Returns whether {@code version} may stem from an earlier, concurrent or later repetition. */
@@ -185,19 +192,16 @@ final class ClosureFiling {
         && (window.isOpenEnded() || slots.endNanos() >= freeze.window().endNanos());
   }
 
-  /** Yields true if the read at {@code through} may lack a concurrent request's first version. */
-  private CompletableFuture<Boolean> confirmVersion(ClosureVersion version, long through) {
-    long leaseEnd =
-        version.firstRequests().stream()
-                .mapToLong(ClosureVersion.Request::position)
-                .min()
-                .orElseThrow()
-            + getLease(0);
-    if (through >= leaseEnd) {
-      return readOutcome(version.id(), version.position(), /* wasActive= */ true);
-    }
-    position = Math.max(position, leaseEnd);
-    return CompletableFuture.completedFuture(true);
+  /** A separate closure that overlaps another one's window must not look concurrent with it. */
+  private long findLeaseEnd(ClosureVersions.Listing listing) {
+    return listing.versionById().values().stream()
+        .filter(version ->
+            version.isActive()
+                && version.hasListedPermits()
+                && version.window().overlapsWindow(freeze.window()))
+        .mapToLong(ClosureVersion::getLeaseEnd)
+        .max()
+        .orElse(Positions.ORIGIN);
   }
 
   /** After an attempt without a position, the next step reads again, with a longer lease. */

@@ -84,13 +84,25 @@ public final class ClosureService {
                   return Closures.findOnlyFreeze(plan) == null
                       ? followReplacement(
                           context, plan, result.value().replacedBy(), result.through(), List.of(id))
-                      : new ClosureVersions(replica, workers, decided.plan())
-                          .listVersions(context, result.through())
+                      : listConcurrentVersions(context, decided, result.through())
                           .thenCompose(listing -> selectTargets(context, id, plan, listing));
                 },
                 workers);
     replica.flushRequests();
     return RemovedPlans.reportRemoval(replica, context, id, targets.thenApply(ClosureAnswer::new));
+  }
+
+  /** Waits for the leases of the requests that may have missed the first version of the chain. */
+  private CompletableFuture<ClosureVersions.Listing> listConcurrentVersions(
+      RequestContext context, DecidedPlan closure, long position) {
+    ClosureVersions versions = new ClosureVersions(replica, workers, closure.plan());
+    return versions
+        .listVersions(context, position)
+        .thenCompose(listing ->
+            findLastVersion(closure.getId(), listing.versionById()) instanceof ClosureVersion last
+                    && last.getLeaseEnd() > listing.through()
+                ? versions.listVersions(context, last.getLeaseEnd())
+                : CompletableFuture.completedFuture(listing));
   }
 
   private CompletableFuture<List<PlanId>> selectTargets(

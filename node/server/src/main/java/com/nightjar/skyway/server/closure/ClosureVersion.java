@@ -2,6 +2,7 @@ package com.nightjar.skyway.server.closure;
 
 import com.nightjar.skyway.model.Permits;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Replacement;
 import com.nightjar.skyway.model.Window;
 import java.util.List;
@@ -30,18 +31,43 @@ record ClosureVersion(
   /** The windows of concurrent requests with equal relative times differ by less than this. */
   static final long MAX_CONCURRENT_SHIFT_NANOS = TimeUnit.MINUTES.toNanos(1);
 
+  /** A first attempt's first version gets no position more than this above its request's read. */
+  static final long LEASE_MICROS = 250_000;
+
   /** The filing of a version that closed the area or changed its window. */
   record Request(long position, long filedMicros, Window window, Permits permits) {
+    /**
+     * A delayed copy with relative times has the same duration or the same end. If it is filed
+     * after the other's lease, it has seen that version, and so is separate on purpose.
+     */
     boolean isConcurrentWith(Request other) {
+      long startShift = window.startNanos() - other.window.startNanos();
+      long endShift = window.endNanos() - other.window.endNanos();
+      boolean isWithinLease = position <= other.getLeaseEnd() && other.position <= getLeaseEnd();
       return permits.equals(other.permits)
-          && Math.abs(window.startNanos() - other.window.startNanos()) < MAX_CONCURRENT_SHIFT_NANOS
-          && Math.abs(window.endNanos() - other.window.endNanos()) < MAX_CONCURRENT_SHIFT_NANOS
-          && window.overlapsWindow(other.window);
+          && window.overlapsWindow(other.window)
+          && (isWithinLease
+              ? isSmall(endShift) || isSmall(endShift - startShift)
+              : isSmall(endShift) && isSmall(startShift));
+    }
+
+    private static boolean isSmall(long shiftNanos) {
+      return Math.abs(shiftNanos) < MAX_CONCURRENT_SHIFT_NANOS;
+    }
+
+    /** Returns the highest position of a first version whose request has missed this one. */
+    long getLeaseEnd() {
+      return position + Positions.createPosition(LEASE_MICROS, 0);
     }
   }
 
   boolean isActive() {
     return replacement == null;
+  }
+
+  /** Returns the position through which a read has every version that is concurrent with this. */
+  long getLeaseEnd() {
+    return firstRequests.stream().mapToLong(Request::getLeaseEnd).max().orElseThrow();
   }
 
   /** Returns whether the two chains began with concurrent copies of one request. */

@@ -2,6 +2,7 @@ package com.nightjar.skyway.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nightjar.skyway.api.ClosureAnswer;
 import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.model.CellSet;
@@ -9,6 +10,7 @@ import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.replica.PlanFilter;
 import com.nightjar.skyway.replica.Query;
@@ -20,6 +22,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Other plans between the steps of a closure. The replica's positions start at the Unix epoch, so
@@ -27,10 +31,11 @@ import org.junit.jupiter.api.Timeout;
  */
 @Timeout(60)
 class ClosureFilingTest {
-  private static final Plan REQUEST = createClosure(3600);
-  private static final Plan REPETITION = createClosure(3660);
+  private static final Plan REQUEST = createClosure(0, 3600);
+  private static final Plan REPETITION = createClosure(0, 3660);
 
   private final List<PlanFilter> filters = new CopyOnWriteArrayList<>();
+  private volatile boolean advancesPositions = true;
   private TestServer server;
   private TestClient client;
   private SerialReplica replica;
@@ -43,7 +48,7 @@ class ClosureFilingTest {
     replica.interceptQueries((query, _) -> {
       if (query instanceof Query.Listing listing) {
         filters.add(listing.filter());
-        replica.advancePositions(1);
+        replica.advancePositions(advancesPositions ? 1 : 0);
       }
     });
   }
@@ -85,6 +90,59 @@ class ClosureFilingTest {
     assertThat(filters).isNotEmpty().allMatch(PlanFilter.ByLabel.class::isInstance);
   }
 
+  @Test
+  void firstClosureIsAnsweredWithinItsLease() throws Exception {
+    advancesPositions = false;
+
+    assertThat(closeArea(Instant.EPOCH).active()).isTrue();
+  }
+
+  /** The second copy has missed the first freeze, and its node fails before it merges them. */
+  @ParameterizedTest
+  @CsvSource({"2, 3602", "-120, 3480", "-120, 3600"})
+  void reopeningListsAFreezeThatArrivesWithinTheLease(long startOffset, long endOffset)
+      throws Exception {
+    Plan concurrentPlan = createClosure(startOffset, endOffset);
+    replica.savePlan(REQUEST);
+    replica.interceptQueries((_, bound) -> {
+      if (Positions.getMicros(bound.position()) >= 250_000) {
+        replica.savePlan(concurrentPlan);
+      }
+    });
+
+    assertThat(readClosure(REQUEST).plans())
+        .containsExactly(computeId(REQUEST), computeId(concurrentPlan));
+  }
+
+  @Test
+  void separateClosureFollowsTheLeaseOfAnOverlappingOne() throws Exception {
+    replica.savePlan(createClosure(600, 3600));
+    replica.interceptQueries((_, bound) ->
+        replica.advancePositions(Positions.getMicros(bound.position()) >= 250_000 ? 1 : 0));
+
+    closeArea(Instant.EPOCH.plusSeconds(10));
+
+    assertThat(readClosure(REQUEST).plans()).containsExactly(computeId(REQUEST));
+  }
+
+  /** Expects the known issue slow-closure-closes-reopened-area. */
+  @Test
+  void secondAttemptStillClosesAnAreaThatIsReopenedWithinItsLease() throws Exception {
+    replica.runBeforeNextSubmission(() -> {
+      replica.advancePositions(10);
+      replica.runBeforeNextSubmission(() -> {
+        replica.advancePositions(2);
+        replica.runBeforeNextSubmission(() -> closeAndReopenArea(1));
+      });
+    });
+
+    assertThat(closeArea(Instant.EPOCH).active()).isTrue();
+  }
+
+  private ClosureAnswer readClosure(Plan plan) throws Exception {
+    return client.sendGet("/v1/closures/" + computeId(plan)).parseBody(ClosureAnswer.class);
+  }
+
   private void closeAndReopenArea(long delaySeconds) {
     replica.savePlan(REPETITION);
     replica.advancePositions(delaySeconds);
@@ -101,9 +159,9 @@ class ClosureFilingTest {
     return PlanCodec.encodePlan(plan, TestServer.AIRSPACE).id();
   }
 
-  private static Plan createClosure(long durationSeconds) {
+  private static Plan createClosure(long startOffset, long endOffset) {
     long startSeconds = TestServer.WINDOW.getStartSeconds();
-    Window window = Window.ofSeconds(startSeconds, startSeconds + durationSeconds);
+    Window window = Window.ofSeconds(startSeconds + startOffset, startSeconds + endOffset);
     return Plan.ofConstraints(
         "city", "fire", List.of(new Constraint.Freeze(window, CellSet.of(TestServer.CELL))));
   }

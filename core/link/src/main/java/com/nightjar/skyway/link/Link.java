@@ -11,6 +11,12 @@ public final class Link {
   public static final int MAX_PACKET_BYTES = 1_420;
   public static final int MAX_MESSAGE_BYTES = 4 << 20;
 
+  /**
+   * The tag of messages that start almost like the previous one with this tag. The link sends only
+   * the difference.
+   */
+  public static final int REPORT_TAG = 0;
+
   /** The first byte of a link's packet is below this value. A carrier may use the others. */
   public static final int PACKET_TYPE_COUNT = PacketHeader.PING + 1;
 
@@ -73,16 +79,18 @@ public final class Link {
   private long gaplessMicros;
   private boolean hasUnreportedArrival;
   private boolean isPeerCongested;
+  private boolean peerReadsDeltas;
   private boolean isPathValid = true;
 
   public Link(LinkGroup group, PacketSender sender, long nowMicros) {
     this.group = group;
     this.sender = sender;
-    sendBuffer = new SendBuffer(group.pool);
+    sendBuffer = new SendBuffer(group);
     receiveBuffer = new ReceiveBuffer(group);
     arrivals = new ArrivalStatistics(group);
     repairs = new RepairPolicy(group, nowMicros);
     pacer = new Pacer(nowMicros);
+    outbound.readsDeltas = true;
   }
 
   /** Limits the packets of later messages. Those of earlier messages keep their size. */
@@ -99,7 +107,7 @@ public final class Link {
       throw new IllegalArgumentException(
           "message has " + message.remaining() + " bytes, limit is " + MAX_MESSAGE_BYTES);
     }
-    return sendBuffer.addMessage(tag, message);
+    return sendBuffer.addMessage(tag, message, tag == REPORT_TAG && peerReadsDeltas);
   }
 
   /** Consumes a packet. Returns false, and ignores it, if it is malformed. */
@@ -128,6 +136,7 @@ public final class Link {
     if (arrivals.recordPacket(nowMicros, inbound, CARRIER_BYTES + packetBytes)) {
       arrivalMicros = nowMicros;
       isPeerCongested = inbound.isCongested;
+      peerReadsDeltas = inbound.readsDeltas;
       applyFeedback(nowMicros, acknowledgedEnd);
       if (echoedPacketNumber != 0 && !(hasSymbol && inbound.hasGap)) {
         sendBuffer.detectLosses(

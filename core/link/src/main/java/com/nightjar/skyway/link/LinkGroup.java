@@ -13,6 +13,7 @@ public final class LinkGroup {
   final SymbolPool pool = new SymbolPool();
   final LinearCombination combination = new LinearCombination();
   final ByteBuffer packet = ByteBuffer.allocate(Link.MAX_PACKET_BYTES);
+  final ByteBuffer delta = ByteBuffer.allocate(PrefixDelta.MAX_DELTA_BYTES);
 
   final BooleanSupplier isSocketOverflowing;
 

@@ -4,10 +4,12 @@ import java.nio.ByteBuffer;
 
 /** Joins consecutive source symbols to the messages that a {@link SendBuffer} has cut. */
 final class MessageAssembler {
-  static final int LENGTH_BITS = 24;
+  static final int TAG_SHIFT = 24;
+  static final int DELTA_FLAG = 1 << 23;
 
   private static final int INITIAL_BYTES = 32 << 10;
 
+  private final PrefixDelta prefixes = new PrefixDelta();
   private ByteBuffer message = ByteBuffer.allocate(INITIAL_BYTES);
   private int header;
   private int headerByteCount;
@@ -32,21 +34,34 @@ final class MessageAssembler {
       }
       if (headerByteCount == Integer.BYTES && !message.hasRemaining()) {
         headerByteCount = 0;
-        receiver.receiveMessage(header >>> LENGTH_BITS, message.flip());
+        message.position(getStartOffset());
+        if (hasDelta() && !prefixes.expandPrefix(message)) {
+          return false;
+        }
+        receiver.receiveMessage(header >>> TAG_SHIFT, message);
       }
     }
     return true;
   }
 
+  private boolean hasDelta() {
+    return (header & DELTA_FLAG) != 0;
+  }
+
+  /** Leaves space to expand a delta without moving the bytes after it. */
+  private int getStartOffset() {
+    return hasDelta() ? PrefixDelta.MAX_PREFIX_BYTES : 0;
+  }
+
   private boolean startMessage() {
-    int length = header & ((1 << LENGTH_BITS) - 1);
+    int length = getStartOffset() + (header & (DELTA_FLAG - 1));
     if (length > Link.MAX_MESSAGE_BYTES) {
       return false;
     }
     if (length > message.capacity()) {
       message = ByteBuffer.allocate(Math.min(2 * length, Link.MAX_MESSAGE_BYTES));
     }
-    message.clear().limit(length);
+    message.clear().limit(length).position(getStartOffset());
     return true;
   }
 }

@@ -24,6 +24,7 @@ final class PacketHeader {
   private static final int GAP_FLAG = 1;
   private static final int CONGESTION_FLAG = 2;
   private static final int QUEUE_FLAG = 4;
+  private static final int DELTAS_FLAG = 8;
 
   int type;
   int packetNumber;
@@ -32,6 +33,9 @@ final class PacketHeader {
   int windowSize;
   int repairIndex;
   boolean isCongested;
+
+  /** Whether the sender decodes a {@link PrefixDelta}. Release 0.4.0 does not. */
+  boolean readsDeltas;
 
   // The other fields describe the opposite direction. The echo is of its highest packet number.
   int echoedPacketNumber;
@@ -72,7 +76,8 @@ final class PacketHeader {
             (byte)
                 ((hasGap ? GAP_FLAG : 0)
                     | (isCongested ? CONGESTION_FLAG : 0)
-                    | (hasQueue ? QUEUE_FLAG : 0)));
+                    | (hasQueue ? QUEUE_FLAG : 0)
+                    | (readsDeltas ? DELTAS_FLAG : 0)));
     output.put((byte) lossRunsPerMille).put((byte) lossRunLength);
   }
 
@@ -92,6 +97,7 @@ final class PacketHeader {
     int flags = input.get();
     hasGap = (flags & GAP_FLAG) != 0;
     hasQueue = (flags & QUEUE_FLAG) != 0;
+    readsDeltas = (flags & DELTAS_FLAG) != 0;
     isCongested = (flags & CONGESTION_FLAG) != 0;
     lossRunsPerMille = Byte.toUnsignedInt(input.get());
     lossRunLength = Byte.toUnsignedInt(input.get());

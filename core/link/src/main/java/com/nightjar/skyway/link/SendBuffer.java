@@ -4,7 +4,8 @@ import java.nio.ByteBuffer;
 
 /**
  * Cuts messages into source symbols, and keeps each until it is acknowledged. In the stream, a
- * message follows four bytes: its tag, and its length in the other three.
+ * message follows four bytes: its tag, a bit that says whether it starts with a {@link
+ * PrefixDelta}, and its length.
  */
 final class SendBuffer {
   /** The most symbols that are sent and unacknowledged. The receiver has space for as many. */
@@ -18,7 +19,13 @@ final class SendBuffer {
   /** The sending time of a symbol that waits for its retransmission. */
   private static final long LOST = Long.MAX_VALUE;
 
+  /** The receiver needs space for the prefix beside the delta. */
+  private static final int MAX_DELTA_MESSAGE_BYTES =
+      Link.MAX_MESSAGE_BYTES - 2 * PrefixDelta.MAX_DELTA_BYTES;
+
   private final SymbolPool pool;
+  private final ByteBuffer delta;
+  private final PrefixDelta prefixes = new PrefixDelta();
   private final SymbolRing symbols = new SymbolRing(CAPACITY);
   private final long[] sentMicros = new long[MAX_IN_FLIGHT_COUNT];
   private final ByteBuffer messageHeader = ByteBuffer.allocate(Integer.BYTES);
@@ -34,8 +41,9 @@ final class SendBuffer {
   private long oversizedEnd;
   private long unsentBytes;
 
-  SendBuffer(SymbolPool pool) {
-    this.pool = pool;
+  SendBuffer(LinkGroup group) {
+    pool = group.pool;
+    delta = group.delta;
   }
 
   void setMaxSymbolBytes(int byteCount) {
@@ -64,13 +72,23 @@ final class SendBuffer {
   }
 
   /** Copies the message, or returns false if the buffer is too full. */
-  boolean addMessage(int tag, ByteBuffer message) {
-    int symbolCount = message.remaining() / (maxSymbolBytes - Symbol.PREFIX_BYTES) + 2;
+  boolean addMessage(int tag, ByteBuffer message, boolean allowsDelta) {
+    boolean hasDelta = allowsDelta && message.remaining() <= MAX_DELTA_MESSAGE_BYTES;
+    int maxBytes = message.remaining() + (hasDelta ? PrefixDelta.MAX_DELTA_BYTES : 0);
+    int symbolCount = maxBytes / (maxSymbolBytes - Symbol.PREFIX_BYTES) + 2;
     if (queuedEnd + symbolCount - acknowledgedEnd > CAPACITY) {
       return false;
     }
-    appendBytes(messageHeader.putInt(0, tag << MessageAssembler.LENGTH_BITS | message.remaining()));
-    appendBytes(message);
+    ByteBuffer suffix = message.duplicate();
+    int header = tag << MessageAssembler.TAG_SHIFT;
+    delta.limit(0);
+    if (hasDelta) {
+      prefixes.encodePrefix(suffix, delta);
+      header |= MessageAssembler.DELTA_FLAG;
+    }
+    appendBytes(messageHeader.putInt(0, header | (delta.remaining() + suffix.remaining())));
+    appendBytes(delta);
+    appendBytes(suffix);
     return true;
   }
 

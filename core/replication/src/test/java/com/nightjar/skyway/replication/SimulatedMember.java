@@ -3,6 +3,7 @@ package com.nightjar.skyway.replication;
 import com.nightjar.skyway.link.LinkState;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 
@@ -135,8 +136,10 @@ final class SimulatedMember implements ReplicationEnvironment {
     long lowestMicros = Positions.getMicros(replicator.getLowestAppendPosition()) + 1;
     long micros = Math.max(replicator.getClockMicros() + leadMicros, lowestMicros);
     SimulatedEntry entry = group.createEntry(index, (micros << 10) | index);
-    replicator.appendEntry(
-        entry.position(), ByteBuffer.allocate(payloadBytes).putLong(entry.id()).array());
+    // A link would send zeros as a delta, unlike the bytes of a plan.
+    byte[] payload = new byte[payloadBytes];
+    new SplittableRandom(entry.id()).nextBytes(payload);
+    replicator.appendEntry(entry.position(), ByteBuffer.wrap(payload).putLong(entry.id()).array());
     return entry;
   }
 

@@ -112,6 +112,9 @@ final class FailureDetector {
 
   /** Returns whether the promised ballot has a limit, or too few voters without a fence. */
   private boolean isBlockedByFences(StreamReplica stream) {
+    if (stream.getFences().isEmpty() && !peers.hasFences(stream.stream)) {
+      return false;
+    }
     long ballot = stream.getPromisedBallot();
     int voterCount = 1;
     int fenceCount = stream.getFences().fence().ballot() == ballot ? 1 : 0;

@@ -45,6 +45,15 @@ final class PeerGroup {
     }
   }
 
+  /** Returns whether any peer reports a fence or a limit for {@code stream}. */
+  boolean hasFences(int stream) {
+    int streamMask = 0;
+    for (int peer = 0; peer < links.size(); peer++) {
+      streamMask |= links.get(peer).getFencedStreamMask();
+    }
+    return MemberMasks.containsMember(streamMask, stream);
+  }
+
   /** Returns the highest position of the group's origin and of the reported plan stores. */
   long findHighestStoredPosition() {
     long position = Math.max(member.originPosition, member.releasedPosition);

@@ -18,6 +18,13 @@ final class PeerLink {
   /** The lowest tail reported with the current promise. Any such tail completes the promise. */
   private final LogTail[] promiseTails;
 
+  // Fields of the report's streams, which each poll reads from all peers.
+  private final long[] tailBallots;
+  private final long[] tailIndexes;
+  private final long[] voteBallots;
+  private final long[] voteIndexes;
+
+  private int fencedStreamMask;
   private PeerReport report;
   private long[] incarnations;
   private ClockSample clocks = new ClockSample(0, 0, 0, 0, 0, 0, 0, 0);
@@ -30,6 +37,10 @@ final class PeerLink {
     this.peer = peer;
     this.report = PeerReport.createEmptyReport(memberCount);
     this.incarnations = new long[memberCount];
+    this.tailBallots = new long[memberCount];
+    this.tailIndexes = new long[memberCount];
+    this.voteBallots = new long[memberCount];
+    this.voteIndexes = new long[memberCount];
     this.promiseTails = new LogTail[memberCount];
     Arrays.fill(promiseTails, LogTail.EMPTY);
   }
@@ -67,18 +78,43 @@ final class PeerLink {
               + Math.min(delay.getMinRoundTripMicros(), Timing.MAX_SUSPICION_TIMEOUT_MICROS)
               + Timing.REACHABILITY_TIMEOUT_MICROS;
     }
-    PeerReport previous = report;
-    report = frame.report();
+    adoptReport(frame.report());
+    return true;
+  }
+
+  private void adoptReport(PeerReport next) {
+    boolean wasVoting = report.isVoting();
+    report = next;
+    fencedStreamMask = 0;
     for (int stream = 0; stream < promiseTails.length; stream++) {
       StreamReport current = getStreamReport(stream);
-      boolean isSamePromise =
-          previous.isVoting()
-              && previous.streams().get(stream).promisedBallot() == current.promisedBallot();
+      boolean isSamePromise = wasVoting && voteBallots[stream] == current.promisedBallot();
       if (!isSamePromise || promiseTails[stream].isAbove(current.tail())) {
         promiseTails[stream] = current.tail();
       }
+      tailBallots[stream] = current.tail().ballot();
+      tailIndexes[stream] = current.tail().index();
+      voteBallots[stream] = current.promisedBallot();
+      voteIndexes[stream] = report.isVoting() ? current.getVoteIndex(current.promisedBallot()) : 0;
+      if (!current.fences().isEmpty()) {
+        fencedStreamMask = MemberMasks.addMember(fencedStreamMask, stream);
+      }
     }
-    return true;
+  }
+
+  /** Returns the tail of {@link #getStreamReport}, with fewer cache misses. */
+  LogTail getTail(int stream) {
+    return new LogTail(tailBallots[stream], tailIndexes[stream]);
+  }
+
+  /** Returns the index through which the peer votes in {@code ballot}, or 0. */
+  long getVoteIndex(int stream, long ballot) {
+    return voteBallots[stream] == ballot ? voteIndexes[stream] : 0;
+  }
+
+  /** Returns the streams for which the peer reports a fence or a limit. */
+  int getFencedStreamMask() {
+    return fencedStreamMask;
   }
 
   PeerReport getReport() {

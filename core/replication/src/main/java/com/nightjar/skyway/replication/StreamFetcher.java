@@ -128,8 +128,8 @@ final class StreamFetcher {
     LogTail highestTail = ownTail;
     int aheadMask = 0;
     for (PeerLink link : peers.getLinks()) {
-      LogTail tail = link.getStreamReport(stream.stream).tail();
-      if (tail.isAbove(ownTail) && link.isReachable(now)) {
+      if (link.getTail(stream.stream).isAbove(ownTail) && link.isReachable(now)) {
+        LogTail tail = link.getTail(stream.stream);
         aheadMask = MemberMasks.addMember(aheadMask, link.peer);
         highestTail = tail.isAbove(highestTail) ? tail : highestTail;
       }

@@ -39,7 +39,10 @@ final class VoteCounter {
     long ballot = stream.log.getLastBallot();
     int count = 0;
     for (int voter = 0; voter < member.memberCount; voter++) {
-      long index = getVoterReport(stream, voter).getVoteIndex(ballot);
+      long index =
+          voter == member.memberIndex
+              ? getVoterReport(stream, voter).getVoteIndex(ballot)
+              : peers.getLink(voter).getVoteIndex(stream.stream, ballot);
       if (index > commitIndex) {
         voteIndexes[count++] = index;
       }
@@ -83,6 +86,9 @@ final class VoteCounter {
 
   /** Returns the lowest index at or below which a majority has fenced {@code ballot}, or 0. */
   long findFencedIndex(StreamReplica stream, long ballot) {
+    if (!hasReportedFences(stream)) {
+      return 0;
+    }
     long lowestIndex = 0;
     for (int voter = 0; voter < member.memberCount; voter++) {
       Fence highest = getVoterReport(stream, voter).fences().fence();
@@ -97,6 +103,9 @@ final class VoteCounter {
 
   /** Returns the lowest index at or below which a majority has limited {@code ballot}, or 0. */
   long findLimitedIndex(StreamReplica stream, long ballot) {
+    if (!hasReportedFences(stream)) {
+      return 0;
+    }
     int count = 0;
     for (int voter = 0; voter < member.memberCount; voter++) {
       CommitLimit limit = getVoterReport(stream, voter).fences().limit();
@@ -109,6 +118,10 @@ final class VoteCounter {
     }
     Arrays.sort(voteIndexes, 0, count);
     return voteIndexes[member.majority - 1];
+  }
+
+  private boolean hasReportedFences(StreamReplica stream) {
+    return peers.hasFences(stream.stream) || !stream.getDurableReport().fences().isEmpty();
   }
 
   private int countFencesThrough(StreamReplica stream, Fence highest) {

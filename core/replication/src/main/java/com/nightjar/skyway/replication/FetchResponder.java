@@ -139,6 +139,7 @@ final class FetchResponder {
     return frames.createFrame(
         peers.getLink(peer),
         frames.createSharedFields(),
+        /* gapMicros= */ Long.MAX_VALUE,
         isLast,
         List.of(segment),
         List.of(),

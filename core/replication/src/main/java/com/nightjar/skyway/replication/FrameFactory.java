@@ -54,9 +54,11 @@ final class FrameFactory {
         clock.getWallMicros(), suspectMask, member.createRecoveryReport(), reports);
   }
 
+  /** {@code gapMicros} bounds how long the entries in {@code segments} have waited. */
   Frame createFrame(
       PeerLink link,
       SharedFields shared,
+      long gapMicros,
       boolean isFetchResponse,
       List<Segment> segments,
       List<FetchRequest> requests,
@@ -76,7 +78,7 @@ final class FrameFactory {
             shared.suspectMask(),
             relays.getRelayMask(link.peer),
             new LinkReport(
-                pacer.getRequestedVoteDelayMicros(link.peer),
+                pacer.getRequestedVoteDelayMicros(link.peer, gapMicros),
                 pacer.getRequestedFrameIntervalMicros(link.peer),
                 health.getQuorumRoundTripMicros(),
                 leads.getRequestedLeadMicros(link.peer),

@@ -55,7 +55,7 @@ final class FramePacer {
   /** Returns the time between two frames to {@code peer} while entries for it wait. */
   long getEntryIntervalMicros(int peer) {
     return Math.min(
-        member.pollIntervalMicros + getSlackMicros(peer) - getRequestedVoteDelayMicros(peer),
+        member.pollIntervalMicros + getSlackMicros(peer) - getMinVoteDelayMicros(peer),
         getBusyIntervalMicros(peer));
   }
 
@@ -78,12 +78,17 @@ final class FramePacer {
         leader == member.memberIndex
             ? health.getQuorumRoundTripMicros() / 2
             : peers.getLink(leader).getReport().link().voteDelayMicros();
-    return Math.min(delayMicros, member.deferralMicros / 2);
+    return Math.min(delayMicros, member.deferralMicros);
   }
 
-  /** See {@link LinkReport#voteDelayMicros}. */
-  long getRequestedVoteDelayMicros(int peer) {
-    return getSlackMicros(peer) / 3;
+  /**
+   * Returns the {@link LinkReport#voteDelayMicros} of a frame that follows the previous one after
+   * {@code gapMicros}. The vote gets the slack that the entries have not used. With a fixed share,
+   * the entries in a frame that is sent early for a vote would cause another early frame.
+   */
+  long getRequestedVoteDelayMicros(int peer, long gapMicros) {
+    long usedMicros = Math.max(0, gapMicros - member.pollIntervalMicros);
+    return Math.max(getMinVoteDelayMicros(peer), getSlackMicros(peer) - usedMicros);
   }
 
   /** See {@link LinkReport#frameIntervalMicros}. */
@@ -92,6 +97,10 @@ final class FramePacer {
     return Math.max(
         member.flushIntervalMicros,
         computeSlackMicros(health.getQuorumRoundTripMicros() - delayMicros));
+  }
+
+  private long getMinVoteDelayMicros(int peer) {
+    return getSlackMicros(peer) / 3;
   }
 
   /**

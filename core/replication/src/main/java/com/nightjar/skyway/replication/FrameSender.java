@@ -13,6 +13,10 @@ final class FrameSender {
   private static final class Outbox {
     final List<PushCursor> cursors = new ArrayList<>();
     final List<FetchRequest> requests = new ArrayList<>();
+
+    /** The streams whose cursors may be active. */
+    int pushedMask;
+
     long sentAtMicros = Timing.DISTANT_PAST_MICROS;
     long sentChangeCount;
     long sentVoteCount;
@@ -29,6 +33,10 @@ final class FrameSender {
   private final FrameCodec codec;
   private final List<Outbox> outboxes = new ArrayList<>();
   private long voteCount;
+
+  // The streams that this member leads, and those for which it has recorded a fence.
+  private int leaderMask;
+  private int fencedMask;
 
   FrameSender(
       ReplicationEnvironment environment,
@@ -93,6 +101,7 @@ final class FrameSender {
   }
 
   private void sendFrames(Predicate<PeerLink> filter) {
+    refreshStreamMasks();
     FrameFactory.SharedFields shared = null;
     for (PeerLink link : peers.getLinks()) {
       if (link.peer != member.memberIndex && filter.test(link) && !isThrottled(link)) {
@@ -132,32 +141,51 @@ final class FrameSender {
     return clock.getNowMicros() + member.pollIntervalMicros / 2 > deadlineMicros;
   }
 
-  private boolean isPushed(PeerLink link, StreamLeader leader) {
-    return leader.isLeader()
-        || MemberMasks.containsMember(link.getReport().relayMask(), leader.stream.stream)
-        || lacksFencedEntries(link, leader.stream);
+  private void refreshStreamMasks() {
+    leaderMask = 0;
+    fencedMask = 0;
+    for (StreamLeader leader : leaders) {
+      if (leader.isLeader()) {
+        leaderMask = MemberMasks.addMember(leaderMask, leader.stream.stream);
+      }
+      Fence fence = leader.stream.getFences().fence();
+      if (fence.index() > 0 && !fence.isInherited()) {
+        fencedMask = MemberMasks.addMember(fencedMask, leader.stream.stream);
+      }
+    }
   }
 
   /**
-   * The peer closes a stream only with the entries through its limits, and a fetch takes longer.
+   * Returns the streams to push. They include a fenced one of which the peer lacks entries: it
+   * closes a stream only with the entries through its limits, and a fetch takes longer.
    */
-  private static boolean lacksFencedEntries(PeerLink link, StreamReplica stream) {
-    Fence fence = stream.getFences().fence();
-    return !fence.isInherited()
-        && link.getStreamReport(stream.stream).tail().index() < fence.index();
+  private int selectPushedStreams(PeerLink link) {
+    int pushedMask = leaderMask | link.getReport().relayMask();
+    for (int mask = fencedMask; mask != 0; mask &= mask - 1) {
+      int stream = Integer.numberOfTrailingZeros(mask);
+      Fence fence = leaders.get(stream).stream.getFences().fence();
+      if (link.getStreamReport(stream).tail().index() < fence.index()) {
+        pushedMask = MemberMasks.addMember(pushedMask, stream);
+      }
+    }
+    return pushedMask & MemberMasks.createFullMask(leaders.size());
   }
 
   /** Stops the cursors that the peer no longer needs, and returns whether any has an update. */
   private boolean updateCursors(PeerLink link, Outbox outbox) {
+    int pushedMask = selectPushedStreams(link);
     boolean hasUpdate = false;
-    for (StreamLeader leader : leaders) {
-      PushCursor cursor = outbox.cursors.get(leader.stream.stream);
-      if (isPushed(link, leader)) {
+    for (int mask = pushedMask | outbox.pushedMask; mask != 0; mask &= mask - 1) {
+      int stream = Integer.numberOfTrailingZeros(mask);
+      PushCursor cursor = outbox.cursors.get(stream);
+      if (MemberMasks.containsMember(pushedMask, stream)) {
+        StreamLeader leader = leaders.get(stream);
         hasUpdate |= cursor.hasUpdate(leader.stream, !leader.isLeader());
       } else {
         cursor.stopPushing();
       }
     }
+    outbox.pushedMask = pushedMask;
     return hasUpdate;
   }
 
@@ -165,17 +193,18 @@ final class FrameSender {
     List<Segment> segments = new ArrayList<>(2);
     int remainingBytes = MAX_LIVE_ENTRY_BYTES;
     int pushBytes = link.backlog.getPushBytes();
+    int pushedMask = selectPushedStreams(link);
+    outbox.pushedMask |= pushedMask;
     for (int offset = 1; offset <= leaders.size(); offset++) {
       // This member's stream is last, because admission control can shorten only its backlog.
       int stream = (member.memberIndex + offset) % leaders.size();
-      StreamLeader leader = leaders.get(stream);
-      if (remainingBytes > 0 && isPushed(link, leader)) {
+      if (remainingBytes > 0 && MemberMasks.containsMember(pushedMask, stream)) {
         Segment segment =
             outbox
                 .cursors
                 .get(stream)
                 .createNextSegment(
-                    leader.stream,
+                    leaders.get(stream).stream,
                     link.getStreamReport(stream),
                     Math.min(remainingBytes, pushBytes));
         segments.add(segment);
@@ -183,7 +212,9 @@ final class FrameSender {
         pushBytes -= segment.getByteCount();
       }
     }
-    Frame frame = frames.createFrame(link, shared, false, segments, outbox.requests, List.of());
+    long gapMicros = clock.getNowMicros() - outbox.sentAtMicros;
+    Frame frame =
+        frames.createFrame(link, shared, gapMicros, false, segments, outbox.requests, List.of());
     ByteBuffer encoded = codec.encodeFrame(frame);
     link.backlog.recordMessage(encoded.remaining());
     environment.sendFrame(link.peer, encoded);

@@ -5,7 +5,7 @@ import java.util.List;
 /**
  * How often a member works between two flushes. The slowest verdicts are those of the members with
  * the longest quorum round trip, so those and their critical voters poll more often, and members
- * with slack use larger batches. See journal/frame-pacing.md.
+ * with slack use larger batches. See journal/frame-pacing.md and journal/link-cost.md.
  *
  * @param frameMicros the time between two polls for frames, which divides the flush interval
  * @param commitMicros the time between two batches of the member's own commits
@@ -15,8 +15,8 @@ public record PollIntervals(long frameMicros, long commitMicros) {
   static final PollIntervals UNKNOWN = createUniform(2_000);
 
   private static final int UNIFORM_POLL_COUNT = 2;
-  private static final int MAX_LEADER_POLL_COUNT = 5;
-  private static final int MAX_VOTER_POLL_COUNT = 3;
+  private static final int MAX_LEADER_POLL_COUNT = 3;
+  private static final int MAX_VOTER_POLL_COUNT = 2;
 
   /** A verdict waits for several polls, so each may take only this part of its slack. */
   private static final int SLACK_DIVISOR = 8;

@@ -43,6 +43,27 @@ class FrameTimingTest {
   }
 
   @Test
+  void givesVotesTheSlackThatEntriesHaveNotUsed() {
+    VerdictTimer timer = new VerdictTimer(1, 3_000);
+    timer.submitIntervalMicros = 100;
+    for (SimulatedMember member : timer.group.members) {
+      Arrays.fill(member.sentFrameCounts, 0);
+      member.syncCount = 0;
+    }
+    timer.runLoad(SECOND_MICROS);
+
+    long frameCount = 0;
+    long syncCount = 0;
+    for (SimulatedMember member : timer.group.members) {
+      frameCount += Arrays.stream(member.sentFrameCounts).sum();
+      syncCount += member.syncCount;
+    }
+    assertThat(frameCount).isLessThan(20_500);
+    assertThat(syncCount).isLessThan(4_500);
+    assertThat(timer.measureLatencyMicros(_ -> true, 0.99)).isLessThan(89_500);
+  }
+
+  @Test
   void stopsDeferringFramesToSubstituteOfCrashedVoters() {
     group.appendIntervalMicros = 100;
     group.getMember(3).crashProcess();

@@ -10,13 +10,13 @@ final class PollIntervalsTest {
   @Test
   void slowestMemberPollsMostOften() {
     assertThat(computeIntervals(85_000, new PeerDelays(66_000, 85_000)))
-        .isEqualTo(new PollIntervals(600, 600));
+        .isEqualTo(new PollIntervals(1_000, 1_000));
   }
 
   @Test
   void criticalVoterPollsFramesOftenButBatchesItsOwnCommits() {
     assertThat(computeIntervals(66_000, new PeerDelays(85_000, 85_000)))
-        .isEqualTo(new PollIntervals(1_000, 3_000));
+        .isEqualTo(new PollIntervals(1_500, 3_000));
     assertThat(computeIntervals(66_000, new PeerDelays(85_000, 60_000)))
         .isEqualTo(new PollIntervals(3_000, 3_000));
   }

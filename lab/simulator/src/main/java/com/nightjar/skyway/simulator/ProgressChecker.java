@@ -51,6 +51,16 @@ final class ProgressChecker {
   void requireMajorityProgress() {
     selectMajorities();
     failOtherMachines();
+    repairAndRequireProgress();
+  }
+
+  /** Like {@link #requireMajorityProgress()}, but without its random choices. */
+  void requireMajorityProgress(List<SimulatedNode> majority) {
+    majority.forEach(node -> repairedMachines.add(node.getMachine()));
+    repairAndRequireProgress();
+  }
+
+  private void repairAndRequireProgress() {
     repairMajorities();
     waitForRecovery();
     requireVerdicts();

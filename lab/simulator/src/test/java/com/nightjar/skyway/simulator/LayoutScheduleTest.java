@@ -366,7 +366,11 @@ final class LayoutScheduleTest {
     nodes.subList(3, 5).forEach(SimulatedNode::crashNode);
     script.loop.scheduleTask(SECOND_MICROS, () -> nodes.forEach(SimulatedNode::startNode));
 
-    finishChange(script, startChange(script, 5, 1));
+    // The clocks' correction takes 11 s. The rest waits for random store syncs and gossip.
+    LayoutChange change = startChange(script, 5, 1);
+    script.cluster.requireProgress("the successor", 12 * SECOND_MICROS, change::isReady);
+    script.cluster.requireProgress("the handover", 12 * SECOND_MICROS, change::isFinished);
+    assertThat(script.cluster.getGeneration()).isSameAs(change.getSuccessor());
 
     for (SimulatedNode node : script.cluster.getNodes()) {
       assertThat(Objects.requireNonNull(node.getProcess()).getService().getServiceMicros())

@@ -49,19 +49,7 @@ final class ProgressCheckerTest {
 
   @Test
   void findsSuspensionThatFollowsRepair() {
-    script.getNode(0, 2).replaceDisk(script.getNode(0, 2).createEmptyDisk());
-    script.getNode(0, 2).startNode();
-    script.loop.runFor(5 * ScriptedCluster.SECOND_MICROS);
-    // The checker replaces the filter at its start, so this fault begins just after the repair.
-    script.loop.scheduleTask(
-        1,
-        () -> {
-          script.cluster.getNodes().forEach(SimulatedNode::startNode);
-          script
-              .cluster
-              .getNetwork()
-              .setFilter((sender, receiver, _) -> sender == 1 || receiver == 1);
-        });
+    script.cluster.getNetwork().setFilter((sender, receiver, _) -> sender == 1 || receiver == 1);
     script.loop.scheduleTask(
         ScriptedCluster.SECOND_MICROS,
         () -> script.cluster.getNodes().forEach(node -> node.reportRefusedConnection(1)));
@@ -73,7 +61,9 @@ final class ProgressCheckerTest {
                 .getNetwork()
                 .setFilter((sender, receiver, _) -> sender == 2 || receiver == 2));
 
-    assertThatThrownBy(checker::requireMajorityProgress).hasMessageStartingWith("NO_PROGRESS");
+    assertThatThrownBy(
+            () -> checker.requireMajorityProgress(script.cluster.getNodes().subList(0, 2)))
+        .hasMessageStartingWith("NO_PROGRESS");
   }
 
   @ParameterizedTest

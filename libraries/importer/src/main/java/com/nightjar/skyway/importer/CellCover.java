@@ -10,16 +10,11 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
+import org.agrona.collections.LongHashSet;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Envelope;
-import org.locationtech.jts.geom.Geometry;
-import org.locationtech.jts.geom.prep.PreparedGeometry;
-import org.locationtech.jts.geom.prep.PreparedGeometryFactory;
 import org.locationtech.jts.geom.util.AffineTransformation;
-import org.locationtech.jts.operation.distance.IndexedFacetDistance;
 
 /**
  * Finds every cell that a shape may touch, by a breadth-first search from one of its points.
@@ -37,18 +32,7 @@ final class CellCover {
   /** The shortest degree of latitude on the WGS84 ellipsoid. */
   private static final double MIN_METERS_PER_DEGREE = 110_570;
 
-  /** Covers rounding, and includes both cells when a shape lies on their common edge. */
-  private static final double TOLERANCE_METERS = 0.5;
-
   private static final double MAX_PROJECTED_LATITUDE = 89;
-
-  private static final int CACHE_INDEX_BITS = 15;
-
-  private record CellBoundary(long cell, List<LatLng> vertices) {}
-
-  /** Flights share hubs and routes, and H3's boundaries were a third of a conversion's time. */
-  private static final AtomicReferenceArray<@Nullable CellBoundary> RECENT_BOUNDARIES =
-      new AtomicReferenceArray<>(1 << CACHE_INDEX_BITS);
 
   private final int resolution;
   private final double edgeMeters;
@@ -100,28 +84,19 @@ final class CellCover {
 
   private List<Long> coverConnectedShape(Shape shape) {
     requireBudget(estimateCellCount(shape));
-    AffineTransformation projection = createProjection(shape);
-    Geometry projected = projection.transform(shape.geometry());
-
-    PreparedGeometry interior = PreparedGeometryFactory.prepare(projected);
-    IndexedFacetDistance outline = new IndexedFacetDistance(projected);
+    CellFilter filter = new CellFilter(shape, createProjection(shape));
     Coordinate origin = shape.geometry().getCoordinate();
     long originCell =
         Cells.H3.latLngToCell(origin.y, Shape.unwrapLongitude(origin.x, 0), resolution);
     // The cells that touch a connected shape are connected, so the search finds all of them.
     List<Long> cover = new ArrayList<>(List.of(originCell));
-    Set<Long> visitedCells = new HashSet<>(cover);
+    LongHashSet visitedCells = new LongHashSet(/* proposedCapacity= */ 32);
+    visitedCells.add(originCell);
     for (int index = 0; index < cover.size(); index++) {
       requireBudget(cover.size());
-      for (long neighbor : Cells.H3.gridDisk(cover.get(index), 1)) {
-        if (visitedCells.add(neighbor)) {
-          Shape cell = createCellShape(neighbor, origin.x);
-          Geometry projectedCell = projection.transform(cell.geometry());
-          if (interior.intersects(projectedCell)
-              || outline.isWithinDistance(
-                  projectedCell, shape.marginMeters() + cell.marginMeters() + TOLERANCE_METERS)) {
-            cover.add(neighbor);
-          }
+      for (long neighbor : CellOutline.getOutline(cover.get(index)).listDisk()) {
+        if (visitedCells.add(neighbor) && filter.touchesCell(CellOutline.getOutline(neighbor))) {
+          cover.add(neighbor);
         }
       }
     }
@@ -159,31 +134,5 @@ final class CellCover {
     return RequestException.createLimitExceeded(
         "the shapes cover more than the limit of %d cells of resolution %d; check the coordinates, or split the input",
         maxCellCount, resolution);
-  }
-
-  private static List<LatLng> getBoundary(long cell) {
-    int index = (int) ((cell * 0x9e37_79b9_7f4a_7c15L) >>> (Long.SIZE - CACHE_INDEX_BITS));
-    CellBoundary boundary = RECENT_BOUNDARIES.get(index);
-    if (boundary == null || boundary.cell() != cell) {
-      boundary = new CellBoundary(cell, Cells.H3.cellToBoundary(cell));
-      RECENT_BOUNDARIES.set(index, boundary);
-    }
-    return boundary.vertices();
-  }
-
-  private static Shape createCellShape(long cell, double referenceLongitude) {
-    List<LatLng> boundary = getBoundary(cell);
-    Coordinate[] ring = new Coordinate[boundary.size() + 1];
-    double marginMeters = 0;
-    double previousLongitude = referenceLongitude;
-    for (int index = 0; index < boundary.size(); index++) {
-      previousLongitude = Shape.unwrapLongitude(boundary.get(index).lng, previousLongitude);
-      ring[index] = new Coordinate(previousLongitude, boundary.get(index).lat);
-    }
-    ring[boundary.size()] = ring[0].copy();
-    for (int index = 1; index < ring.length; index++) {
-      marginMeters = Math.max(marginMeters, Shape.getCurvatureMeters(ring[index - 1], ring[index]));
-    }
-    return new Shape(Shape.FACTORY.createPolygon(ring), marginMeters);
   }
 }

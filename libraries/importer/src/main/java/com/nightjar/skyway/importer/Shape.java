@@ -77,7 +77,10 @@ record Shape(Geometry geometry, double marginMeters) {
 
   /** Returns the longitude of the same meridian that is nearest to {@code referenceLongitude}. */
   static double unwrapLongitude(double longitude, double referenceLongitude) {
-    return referenceLongitude + Math.IEEEremainder(longitude - referenceLongitude, 360);
+    double difference = longitude - referenceLongitude;
+    // The remainder is slow, and equals a small difference.
+    return referenceLongitude
+        + (Math.abs(difference) < 180 ? difference : Math.IEEEremainder(difference, 360));
   }
 
   static double measureMeters(LatLng first, LatLng second) {

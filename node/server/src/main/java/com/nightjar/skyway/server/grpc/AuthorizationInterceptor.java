@@ -11,6 +11,7 @@ import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.Status;
+import io.netty.util.concurrent.EventExecutor;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,7 @@ final class AuthorizationInterceptor implements ServerInterceptor {
       Metadata.Key.of("skyway-deadline", Metadata.ASCII_STRING_MARSHALLER);
   private static final Context.Key<String> DEADLINE_KEY = Context.key("deadline");
   private static final Context.Key<WriteCall> WRITE_CALL_KEY = Context.key("write-call");
+  private static final Context.Key<EventExecutor> EVENT_LOOP_KEY = Context.key("event-loop");
   private static final Context.Key<String> CONTEXT_KEY = Context.key("authorization");
 
   private static final Context.Key<BufferBudget.Lease> LEASE_KEY = Context.key("answer-lease");
@@ -62,6 +64,11 @@ final class AuthorizationInterceptor implements ServerInterceptor {
   /** Returns the lease for the answer of the call whose service method is running. */
   static BufferBudget.@Nullable Lease getResponseLease() {
     return LEASE_KEY.get();
+  }
+
+  /** Returns the event loop of the current call's connection, which writes the answer. */
+  static EventExecutor getEventLoop() {
+    return Objects.requireNonNull(EVENT_LOOP_KEY.get());
   }
 
   /** Returns the value for the call whose service method is running. */
@@ -103,7 +110,13 @@ final class AuthorizationInterceptor implements ServerInterceptor {
     return guarded.guardListener(
         Contexts.interceptCall(
             Context.current()
-                .withValues(CONTEXT_KEY, authorization, LEASE_KEY, guarded.getResponseLease())
+                .withValues(
+                    CONTEXT_KEY,
+                    authorization,
+                    LEASE_KEY,
+                    guarded.getResponseLease(),
+                    EVENT_LOOP_KEY,
+                    connection.getEventLoop())
                 .withValues(
                     PERMITS_SUSPENDED_KEY,
                     permitsSuspended,

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** Authenticates the requests of one call and starts their operations. */
 final class CallStarter {
   private final ApiServices services;
-  private final EventExecutor executor;
+  private final EventExecutor executor = AuthorizationInterceptor.getEventLoop();
   private final @Nullable String authorization = AuthorizationInterceptor.getAuthorization();
   private final @Nullable WriteCall writeCall = AuthorizationInterceptor.getWriteCall();
   private final @Nullable String deadlineMetadata = AuthorizationInterceptor.getDeadline();
@@ -35,10 +35,9 @@ final class CallStarter {
   private final BufferBudget.@Nullable Lease responseLease =
       AuthorizationInterceptor.getResponseLease();
 
-  /** Must be called in the service method. {@code executor} is the thread that owns the call. */
-  CallStarter(ApiServices services, EventExecutor executor) {
+  /** Must be called in the service method. */
+  CallStarter(ApiServices services) {
     this.services = services;
-    this.executor = executor;
   }
 
   EventExecutor getExecutor() {

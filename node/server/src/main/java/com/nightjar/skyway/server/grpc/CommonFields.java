@@ -49,10 +49,14 @@ final class CommonFields {
 
   /** A field of a newer schema could change the request's meaning, so it is never ignored. */
   static void requireKnownFields(String fieldName, Message message) {
-    if (message.getUnknownFields().getSerializedSize() > 0) {
-      throw RequestException.createInvalid(
-          "%s has the unknown field numbers %.200s",
-          fieldName, message.getUnknownFields().asMap().keySet());
+    requireNoUnknownField(fieldName, message);
+    // Most messages of a request are these, and reflection took longer than parsing them.
+    if (message instanceof SkywayProto.Reservation reservation) {
+      SkywayProto.Window window = reservation.getWindow();
+      requireNoUnknownField("window", window);
+      requireNoUnknownField("start", window.getStart());
+      requireNoUnknownField("end", window.getEnd());
+      return;
     }
     for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
       if (field.getJavaType() != FieldDescriptor.JavaType.MESSAGE) {
@@ -72,5 +76,13 @@ final class CommonFields {
   private static @Nullable Object findValue(Message request, String fieldName) {
     FieldDescriptor field = request.getDescriptorForType().findFieldByName(fieldName);
     return field != null && request.hasField(field) ? request.getField(field) : null;
+  }
+
+  private static void requireNoUnknownField(String fieldName, Message message) {
+    if (message.getUnknownFields().getSerializedSize() > 0) {
+      throw RequestException.createInvalid(
+          "%s has the unknown field numbers %.200s",
+          fieldName, message.getUnknownFields().asMap().keySet());
+    }
   }
 }

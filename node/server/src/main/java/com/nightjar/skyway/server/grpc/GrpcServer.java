@@ -57,8 +57,7 @@ public final class GrpcServer implements AutoCloseable {
             .permitKeepAliveWithoutCalls(true)
             .addService(
                 ServerInterceptors.intercept(
-                    BoundedMarshaller.wrapService(
-                        new GrpcService(services, eventLoops).bindService()),
+                    BoundedMarshaller.wrapService(new GrpcService(services).bindService()),
                     new AuthorizationInterceptor(services, connections)));
     ApiSecurity security = services.config().security();
     if (security != null) {

@@ -23,7 +23,6 @@ import com.nightjar.skyway.server.request.RequestContext;
 import com.nightjar.skyway.server.service.ApiServices;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
-import io.netty.channel.EventLoopGroup;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -39,12 +38,10 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
   private final ListingService listings;
   private final FlightService flights;
   private final QuarantineService quarantine;
-  private final EventLoopGroup eventLoops;
   private final RequestDecoder decoder;
 
-  GrpcService(ApiServices services, EventLoopGroup eventLoops) {
+  GrpcService(ApiServices services) {
     this.services = services;
-    this.eventLoops = eventLoops;
     plans = services.plans();
     reads = services.reads();
     listings = services.listings();
@@ -62,7 +59,7 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
   @Override
   public StreamObserver<SkywayProto.SubmitRequest> submitPlans(
       StreamObserver<SkywayProto.SubmitResult> observer) {
-    CallStarter starter = new CallStarter(services, eventLoops.next());
+    CallStarter starter = new CallStarter(services);
     return new SubmitStream(
         observer,
         starter,
@@ -457,7 +454,7 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
       Message request,
       StreamObserver<T> observer,
       Function<RequestContext, CompletableFuture<T>> operation) {
-    CallStarter starter = new CallStarter(services, eventLoops.next());
+    CallStarter starter = new CallStarter(services);
     // With a cancel handler, gRPC drops the answer to a cancelled call instead of raising.
     ((ServerCallStreamObserver<T>) observer).setOnCancelHandler(() -> {});
     CompletableFuture<T> answer = starter.startOperation(request, operation);
@@ -478,7 +475,7 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
       Message request,
       StreamObserver<T> observer,
       Function<RequestContext, CompletableFuture<ResponseSource<T>>> operation) {
-    CallStarter starter = new CallStarter(services, eventLoops.next());
+    CallStarter starter = new CallStarter(services);
     new ResponseWriter<>(observer, starter.getExecutor(), services.config().idleTimeout())
         .writeResponse(starter.startOperation(request, operation));
   }

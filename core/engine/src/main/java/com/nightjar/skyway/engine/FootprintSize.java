@@ -28,7 +28,11 @@ public final class FootprintSize {
 
   /** Returns the bytes beyond those of a usual flight, which are 0 for most plans. */
   public static long estimateExcessBytes(EncodedPlan plan, Airspace airspace) {
-    CellGroups groups = new CellGroups();
+    return estimateExcessBytes(plan, airspace, new CellGroups());
+  }
+
+  /** Overwrites {@code groups}. */
+  public static long estimateExcessBytes(EncodedPlan plan, Airspace airspace, CellGroups groups) {
     long byteCount = 0;
     for (Constraint constraint : PlanCodec.decodeEffects(plan.content(), groups).constraints()) {
       SlotSchedule schedule = SlotSchedule.findSchedule(constraint, airspace);

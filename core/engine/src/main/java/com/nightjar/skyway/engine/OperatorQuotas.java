@@ -53,6 +53,9 @@ final class OperatorQuotas {
   /** By {@link PlanCodec#hashOperator}, the number of rows, entries and tile constraints. */
   private final Long2LongCounterMap itemCountByOperator = new Long2LongCounterMap(0);
 
+  /** No account has ever held more, so below the quotas a check need not hash the operator. */
+  private long maxTotalAmount;
+
   private final Long2ObjectHashMap<Account> accountsByOperator = new Long2ObjectHashMap<>();
 
   /** For each large plan, pairs of a zone and an amount. */
@@ -90,6 +93,7 @@ final class OperatorQuotas {
       zoneAmountsByHandle.put(handle, zoneAmounts);
       Account account = accountsByOperator.computeIfAbsent(operatorHash, (long _) -> new Account());
       account.totalAmount += addAmounts(account.amountByZone, zoneAmounts, 1);
+      maxTotalAmount = Math.max(maxTotalAmount, account.totalAmount);
     }
   }
 
@@ -128,6 +132,9 @@ final class OperatorQuotas {
       long maxBytes,
       @Nullable Long maxZoneAmount) {
     long zoneLimit = maxZoneAmount == null ? defaultZoneLimit : maxZoneAmount;
+    if (usedBytes < maxBytes && maxTotalAmount < zoneLimit) {
+      return null;
+    }
     long operatorHash = PlanCodec.hashOperator(plan.content());
     long itemCount = itemCountByOperator.get(operatorHash);
     if (itemCount == 0) {

@@ -145,25 +145,29 @@ public final class Airspace {
     return corridors == null ? List.of() : corridors;
   }
 
-  /** Adds the zone of each network that has one of {@code cells} in a corridor. */
-  void addNetworkZones(CellSet cells, ZoneSetBuilder zones) {
+  /** Adds the zones of {@code cells}, and of each network that has one of them in a corridor. */
+  void addZones(CellSet cells, ZoneSetBuilder zones) {
+    int lastZone = Zones.ALL;
+    long zoneNetwork = NO_NETWORK;
     for (int index = 0; index < cells.size(); index++) {
       long cell = cells.getCell(index);
-      // Most cells of a corridor repeat a network, and the table by cell is too large for a cache.
-      if (mayBeInCorridor(cell) && mayHaveNewNetwork(cell, zones)) {
-        long networkIndex = networkByCell.get(cell);
-        if (networkIndex != NO_NETWORK) {
-          zones.addZone(Zones.getNetworkZone((int) networkIndex));
-        }
+      int zone = Zones.getCellZone(cell);
+      if (zone != lastZone) {
+        lastZone = zone;
+        zones.addZone(zone);
+        zoneNetwork = networkByZone.get(zone);
+      }
+      // The tables by cell are too large for a cache, and most cells can add no network.
+      boolean mayAddNetwork =
+          zoneNetwork == SEVERAL_NETWORKS
+              || (zoneNetwork != NO_NETWORK
+                  && !zones.isLastNetwork(Zones.getNetworkZone((int) zoneNetwork)));
+      long networkIndex =
+          mayAddNetwork && mayBeInCorridor(cell) ? networkByCell.get(cell) : NO_NETWORK;
+      if (networkIndex != NO_NETWORK) {
+        zones.addZone(Zones.getNetworkZone((int) networkIndex));
       }
     }
-  }
-
-  private boolean mayHaveNewNetwork(long cell, ZoneSetBuilder zones) {
-    long networkIndex = networkByZone.get(Zones.getCellZone(cell));
-    return networkIndex == SEVERAL_NETWORKS
-        || (networkIndex != NO_NETWORK
-            && !zones.isLastNetwork(Zones.getNetworkZone((int) networkIndex)));
   }
 
   public boolean hasCorridor(String name) {

@@ -1,6 +1,5 @@
 package com.nightjar.skyway.model;
 
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -26,20 +25,28 @@ public final class OriginalIds {
       return plan;
     }
     boolean isFlight = PlanCodec.hasReservations(plan.content());
-    return targets.stream()
-        .filter(createAmendedFilter(plan))
-        .filter(target -> !isFlight || PlanCodec.hasReservations(target.plan().content()))
-        // A declared overstay may be older than the version of its flight that is replaced with it.
-        .min(
-            Comparator.<DecidedPlan, Boolean>comparing(
-                    target -> !PlanCodec.hasReservations(target.plan().content()))
-                .thenComparingLong(DecidedPlan::position))
-        .map(target ->
-            PlanCodec.replaceAnnotations(
-                plan,
-                PlanCodec.decodeAnnotations(plan.content())
-                    .withOriginalId(getOriginalId(target.plan()))))
-        .orElse(plan);
+    Predicate<DecidedPlan> isAmended = createAmendedFilter(plan);
+    DecidedPlan first = null;
+    boolean isFirstFlight = false;
+    for (DecidedPlan target : targets) {
+      boolean isTargetFlight = PlanCodec.hasReservations(target.plan().content());
+      // A declared overstay may be older than the version of its flight that is replaced with it.
+      boolean isEarlier =
+          first == null
+              || (isTargetFlight == isFirstFlight
+                  ? target.position() < first.position()
+                  : isTargetFlight);
+      if (isEarlier && (isTargetFlight || !isFlight) && isAmended.test(target)) {
+        first = target;
+        isFirstFlight = isTargetFlight;
+      }
+    }
+    return first == null
+        ? plan
+        : PlanCodec.replaceAnnotations(
+            plan,
+            PlanCodec.decodeAnnotations(plan.content())
+                .withOriginalId(getOriginalId(first.plan())));
   }
 
   /** Returns whether {@code plan} amends or cancels a target, as opposed to withdrawing it. */

@@ -1,6 +1,5 @@
 package com.nightjar.skyway.model;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -84,8 +83,7 @@ public final class PlanParts {
    */
   public static int[] listAreaZones(CellSet cells, Airspace airspace) {
     ZoneSetBuilder zones = new ZoneSetBuilder();
-    Arrays.stream(Zones.listCellZones(cells)).forEach(zones::addZone);
-    airspace.addNetworkZones(cells, zones);
+    airspace.addZones(cells, zones);
     return zones.toSortedArray();
   }
 }

@@ -139,8 +139,7 @@ public final class Zones {
       zones.addZone(ALL);
     }
     for (Reservation reservation : plan.reservations()) {
-      addCellZones(reservation.cells(), zones);
-      airspace.addNetworkZones(reservation.cells(), zones);
+      airspace.addZones(reservation.cells(), zones);
     }
     for (Constraint constraint : plan.constraints()) {
       if (constraint instanceof Constraint.CellConstraint cellConstraint) {

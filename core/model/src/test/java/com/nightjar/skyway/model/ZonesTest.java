@@ -78,9 +78,9 @@ class ZonesTest {
     ZoneSetBuilder zones = new ZoneSetBuilder();
 
     new Airspace(new AirspaceConfig(9, 4, 30, 60, 4, 24, List.of(), networks))
-        .addNetworkZones(CellSet.of(IntStream.of(indexes).mapToLong(area::get).toArray()), zones);
+        .addZones(CellSet.of(IntStream.of(indexes).mapToLong(area::get).toArray()), zones);
 
-    assertThat(zones.toSortedArray())
+    assertThat(IntStream.of(zones.toSortedArray()).filter(Zones::isNetworkZone).toArray())
         .isEqualTo(
             IntStream.of(indexes)
                 .map(index -> networkByIndex[index])

@@ -2,6 +2,7 @@ package com.nightjar.skyway.replica.partition;
 
 import com.nightjar.skyway.engine.EngineStatistics;
 import com.nightjar.skyway.engine.FootprintSize;
+import com.nightjar.skyway.model.CellGroups;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.replica.IntervalTimer;
@@ -31,6 +32,7 @@ final class InFlightBudget {
   private final long minBytes;
   private final IntervalTimer updateTimer = new IntervalTimer(UPDATE_INTERVAL_MICROS);
   private final ArrayDeque<Charge> charges = new ArrayDeque<>();
+  private final CellGroups groups = new CellGroups();
   private long chargedBytes;
   private long maxBytes;
 
@@ -49,7 +51,8 @@ final class InFlightBudget {
             || plan.startMicros - charges.getFirst().plan().startMicros > CHARGE_TIMEOUT_MICROS)) {
       chargedBytes -= charges.removeFirst().byteCount();
     }
-    long byteCount = FootprintSize.estimateExcessBytes(plan.submit.plan(), config.airspace());
+    long byteCount =
+        FootprintSize.estimateExcessBytes(plan.submit.plan(), config.airspace(), groups);
     if (byteCount == 0) {
       return;
     }

@@ -16,6 +16,7 @@ final class ExchangeBudget {
   private final BufferBudget.Lease lease;
   private final BooleanSupplier hasManyStreams;
   private String account = BufferBudget.TOKENLESS_ACCOUNT;
+  private boolean isTokenless = true;
   private long requestBytes;
 
   /** A usual exchange reserves nothing, and so need not lock its lease. */
@@ -28,11 +29,15 @@ final class ExchangeBudget {
 
   /** Sets the account of later reservations. */
   void setAccount(String newAccount) {
-    account = newAccount;
+    // The same string is recognized without a read of its bytes, which may have left the cache.
+    if (!account.equals(newAccount)) {
+      account = newAccount;
+      isTokenless = newAccount.equals(BufferBudget.TOKENLESS_ACCOUNT);
+    }
   }
 
   boolean isTokenless() {
-    return account.equals(BufferBudget.TOKENLESS_ACCOUNT);
+    return isTokenless;
   }
 
   /** Sets the size of the request's head and body, or raises {@link RequestException}. */

@@ -18,7 +18,9 @@ import com.nightjar.skyway.replication.OperatorStatement;
 record SimulatedService(SimulatedProcess process) implements ReplicaService {
   @Override
   public void submitPlan(Submission submission, ResponseHandler<Acknowledgement> handler) {
-    process.deliverRequest(new WorkerMessage.SubmitPlan(submission, handler));
+    process.deliverRequest(
+        new WorkerMessage.SubmitPlan(
+            submission, handler, process.getRegistry().selectHandoffNode(submission)));
   }
 
   @Override

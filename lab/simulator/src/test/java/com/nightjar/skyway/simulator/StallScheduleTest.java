@@ -4,11 +4,12 @@ import static com.nightjar.skyway.simulator.ScriptedCluster.SECOND_MICROS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.model.ReferenceNetwork;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Dallas stalls, and then forwards its plans to Denver. */
+/** Dallas stalls. It forwards its plans to Denver. */
 final class StallScheduleTest {
   private static final int DALLAS = ReferenceNetwork.findRegionIndex("dallas");
   private static final int DENVER = ReferenceNetwork.findRegionIndex("denver");
@@ -48,6 +49,18 @@ final class StallScheduleTest {
     assertThat(load.measureLatencyMicros(region -> region == DALLAS, 0.98)).isLessThan(250_000);
     load.getNode(DENVER).startNode();
     assertThat(load.checkPromises().get("retried_proposals")).isPositive();
+  }
+
+  @Test
+  void steersClientsAwayFromRecurringStalls() {
+    load.followsSteering = true;
+    load.listThreads(DALLAS).forEach(thread -> load.stallRandomly(List.of(thread), 0.3, 10_000));
+    load.runLoad(5 * SECOND_MICROS);
+    load.clearLatencies();
+    load.runLoad(SECOND_MICROS);
+
+    assertThat(load.measureLatencyMicros(region -> region == DALLAS, 0.9)).isLessThan(135_000);
+    load.checkPromises();
   }
 
   private void startForwarding() {

@@ -43,6 +43,12 @@ public final class LoadSpreader {
 
   private static final long MAX_GROUP_DELAY_MICROS = 500_000;
 
+  /**
+   * A plan waits for six of its node's threads in series, and the slowest plans meet the longest
+   * stalls. Only another region avoids those threads.
+   */
+  private static final int STALL_DELAY_WEIGHT = 12;
+
   /** The remaining requests keep the clients' copies of the shares current. */
   private static final int MAX_STEERED_PERCENT = 98;
 
@@ -52,7 +58,7 @@ public final class LoadSpreader {
   /** Clients send to the shard's nodes in the nearest regions. */
   private final ShareController regionShares = new ShareController(12_000, 3, MAX_STEERED_PERCENT);
 
-  /** The region's nodes send to those, for the clients that ignore the header. */
+  /** The region's other nodes send to those, for the clients that ignore the header. */
   private final ShareController handoffShares = new ShareController(25_000, 2, 100);
 
   private final Topology topology;
@@ -82,12 +88,16 @@ public final class LoadSpreader {
             .map(offset -> (config.getShard() + offset) % topology.getShardCount())
             .mapToObj(shard -> topology.getNodeIndex(shard, config.getRegion()))
             .toList();
-    nearestPeers =
-        topology.listRegionsByDistance(config.getRegion()).stream()
-            .skip(1)
-            .limit(CANDIDATE_REGION_COUNT)
-            .map(config::getPeerNode)
-            .toList();
+    nearestPeers = listNearestPeers(config);
+  }
+
+  /** Returns the shard's nodes in the regions that may take this node's requests. */
+  static List<Integer> listNearestPeers(ReplicaConfig config) {
+    return config.topology().listRegionsByDistance(config.getRegion()).stream()
+        .skip(1)
+        .limit(CANDIDATE_REGION_COUNT)
+        .map(config::getPeerNode)
+        .toList();
   }
 
   public void runTimers(long nowMicros) {
@@ -103,8 +113,11 @@ public final class LoadSpreader {
             .getMeter()
             .finishWindow(nowMicros, registry.getQueueDelayMicros() - IDLE_QUEUE_DELAY_MICROS);
     // A node that catches up refuses plans, and its delay says nothing of its later capacity.
-    int activeDelayMicros =
-        registry.hasPartition(partition -> !partition.isActive()) ? 0 : delayMicros;
+    boolean isActive = !registry.hasPartition(partition -> !partition.isActive());
+    int activeDelayMicros = isActive ? delayMicros : 0;
+    int tailDelayMicros =
+        delayMicros + STALL_DELAY_WEIGHT * loads.getMeter().computeStallDelayMicros();
+    int regionDelayMicros = isActive ? tailDelayMicros : 0;
     groupDelayMicros =
         Math.max(
             groupDelayMicros * GROUP_DELAY_DECAY,
@@ -118,12 +131,12 @@ public final class LoadSpreader {
     Set<Integer> probedNodes = new TreeSet<>();
     for (ShareController controller : List.of(siblingShares, regionShares, handoffShares)) {
       controller.updateShares(
-          activeDelayMicros,
+          controller.equals(regionShares) ? regionDelayMicros : activeDelayMicros,
           controller.equals(siblingShares) ? siblings : fastestPeers,
           this::getDelayMicros);
       probedNodes.addAll(controller.listNodes());
     }
-    hasProbedPeers = regionShares.needsCandidates(activeDelayMicros);
+    hasProbedPeers = regionShares.needsCandidates(regionDelayMicros);
     if (hasProbedPeers) {
       probedNodes.addAll(nearestPeers);
     }
@@ -145,7 +158,7 @@ public final class LoadSpreader {
             .findFirst()
             .orElse(0);
     loads.publishOwnLoad(
-        delayMicros,
+        tailDelayMicros,
         Math.clamp(commitMicros, 0, Integer.MAX_VALUE),
         new Steering(steeredShares),
         new Steering(handoffShares.listShares(1)));

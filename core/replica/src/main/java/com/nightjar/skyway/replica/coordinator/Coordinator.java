@@ -11,12 +11,14 @@ import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.RuleEdit;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Verdict;
+import com.nightjar.skyway.replica.Acknowledgement;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadBound;
 import com.nightjar.skyway.replica.ReadResult;
 import com.nightjar.skyway.replica.ReplicaConfig;
 import com.nightjar.skyway.replica.ResponseHandler;
 import com.nightjar.skyway.replica.ResponseHandlers;
+import com.nightjar.skyway.replica.Submission;
 import com.nightjar.skyway.replica.WorkerLayout;
 import com.nightjar.skyway.replica.message.NodeEnvironment;
 import com.nightjar.skyway.replica.message.PartitionRequest;
@@ -24,6 +26,8 @@ import com.nightjar.skyway.replica.message.PeerMessage;
 import com.nightjar.skyway.replica.message.WorkerMessage;
 import com.nightjar.skyway.replica.peer.Outbox;
 import com.nightjar.skyway.replica.peer.ShardDirectory;
+import com.nightjar.skyway.replica.status.Counter;
+import com.nightjar.skyway.replica.status.Counters;
 import com.nightjar.skyway.replica.status.StatusRegistry;
 import java.util.stream.Stream;
 
@@ -31,12 +35,9 @@ import java.util.stream.Stream;
  * Carries one worker's requests to partitions on the same thread, on another, or on another node.
  */
 public final class Coordinator implements PartitionService {
-  /**
-   * A call to another region passes this node's threads too, and avoids only a partition's queue.
-   */
-  private static final long MIN_HANDOFF_DELAY_MICROS = 25_000;
-
+  private final int nodeIndex;
   private final int worker;
+  private final Counters counters;
   private final WorkerLayout layout;
   private final ShardMap shardMap;
   private final Airspace airspace;
@@ -58,7 +59,10 @@ public final class Coordinator implements PartitionService {
       StatusRegistry registry,
       ShardDirectory directory,
       Outbox outbox,
-      PartitionService ownPartitions) {
+      PartitionService ownPartitions,
+      Counters counters) {
+    nodeIndex = config.nodeIndex();
+    this.counters = counters;
     this.worker = worker;
     this.environment = environment;
     this.ownPartitions = ownPartitions;
@@ -75,9 +79,50 @@ public final class Coordinator implements PartitionService {
   }
 
   public void submitPlan(WorkerMessage.SubmitPlan request) {
-    if (!refuseIfOverloaded(request.handler())) {
-      filings.submitPlan(request.submission(), request.handler());
+    if (request.handoffNode() < 0) {
+      filePlan(request.submission(), request.handler());
+    } else {
+      handOffPlan(request.handoffNode(), request.submission(), request.handler());
     }
+  }
+
+  /** Files a plan of another region's client. */
+  public void serveHandoff(
+      PartitionRequest.Handoff handoff, ResponseHandler<Acknowledgement> handler) {
+    resources
+        .guard()
+        .runComputation(
+            () -> handoff.createSubmission(airspace),
+            submission -> filePlan(submission, handler),
+            handler);
+  }
+
+  private void filePlan(Submission submission, ResponseHandler<Acknowledgement> handler) {
+    if (!refuseIfOverloaded(handler)) {
+      filings.submitPlan(submission, handler);
+    }
+  }
+
+  /**
+   * A plan that {@code node} refuses is filed here, because the API judges a refusal by this node's
+   * state.
+   */
+  private void handOffPlan(
+      int node, Submission submission, ResponseHandler<Acknowledgement> handler) {
+    counters.incrementCounter(Counter.HANDED_OFF_PLANS);
+    remoteCalls.callNode(
+        node,
+        shardMap.getHomePartition(submission.encodedPlan().id()),
+        PartitionRequest.Handoff.of(submission),
+        ResponseHandlers.createHandler(
+            handler::onResult,
+            error -> {
+              if (error.getCode() == ErrorCode.OUTCOME_UNKNOWN) {
+                handler.onError(error);
+              } else {
+                filePlan(submission, handler);
+              }
+            }));
   }
 
   public <T> void runQuery(WorkerMessage.RunQuery<T> request) {
@@ -196,16 +241,14 @@ public final class Coordinator implements PartitionService {
     return remoteCalls.getWaitingCount() + resources.tasks().getCount();
   }
 
-  /** Sends the calls of a filing past a slow node, which may be this one, to another region. */
+  /** Sends the calls of a filing past another shard's slow node to another region. */
   private final class FilingCalls implements PartitionService {
     @Override
     public <T> void callPartition(
         int partition, PartitionRequest<T> request, ResponseHandler<T> handler) {
       int shard = shardMap.getPartitionShard(partition);
-      int node = directory.chooseFilingNode(shard);
-      if (node == directory.getLocalNode(shard)
-          || (layout.isLocal(partition)
-              && registry.getProgress(partition).queueDelayMicros() < MIN_HANDOFF_DELAY_MICROS)) {
+      int node = layout.isLocal(partition) ? nodeIndex : directory.chooseFilingNode(shard);
+      if (node == directory.getLocalNode(shard)) {
         Coordinator.this.callPartition(partition, request, handler);
       } else {
         remoteCalls.callNode(node, partition, request, handler);

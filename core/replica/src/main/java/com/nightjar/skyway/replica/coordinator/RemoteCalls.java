@@ -110,7 +110,7 @@ final class RemoteCalls {
     } else {
       long nowMicros = registry.getMonotonicMicros();
       long waitMicros =
-          request instanceof PartitionRequest.Submit submit ? submit.waitMillis() * 1000 : 0;
+          request instanceof PartitionRequest.Write write ? write.waitMillis() * 1000 : 0;
       Call<T> call =
           new Call<>(partition, shard, request, handler, nowMicros + waitMicros + TIMEOUT_MICROS);
       callsById.put(++nextCallId, call);
@@ -154,7 +154,7 @@ final class RemoteCalls {
       }
     }
     for (Call<?> call : expiredCalls) {
-      boolean isWrite = call.request instanceof PartitionRequest.Submit;
+      boolean isWrite = call.request instanceof PartitionRequest.Write;
       call.handler.onError(
           new RequestException(
               isWrite ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.UNAVAILABLE,
@@ -216,7 +216,7 @@ final class RemoteCalls {
     }
     callsById.remove(callId);
     // One copy's refusal says nothing of the others.
-    boolean mayBeSaved = call.openCopyCount > 0 && call.request instanceof PartitionRequest.Submit;
+    boolean mayBeSaved = call.openCopyCount > 0 && call.request instanceof PartitionRequest.Write;
     call.handler.onError(
         mayBeSaved
             ? new RequestException(

@@ -19,6 +19,7 @@ public final class WorkerSelector {
 
   public int selectWorker(WorkerMessage.ClientRequest request) {
     return switch (request) {
+      case WorkerMessage.SubmitPlan submit when submit.handoffNode() >= 0 -> layout.getReadWorker();
       case WorkerMessage.SubmitPlan submit ->
           getWorker(config.shardMap().getHomePartition(submit.submission().encodedPlan().id()));
       case WorkerMessage.RunQuery<?> read when read.query().readsHistory() ->

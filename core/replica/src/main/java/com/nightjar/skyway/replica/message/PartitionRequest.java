@@ -1,10 +1,12 @@
 package com.nightjar.skyway.replica.message;
 
+import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.BinaryReader;
 import com.nightjar.skyway.model.BinaryWriter;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.ReplacementRights;
 import com.nightjar.skyway.replica.Acknowledgement;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadBound;
@@ -26,7 +28,20 @@ public sealed interface PartitionRequest<T> {
   }
 
   static PartitionRequest<?> readFrom(BinaryReader reader) {
-    if (reader.readBoolean()) {
+    int tag = reader.readInt(Handoff.TAG);
+    if (tag == Handoff.TAG) {
+      return new Handoff(
+          EncodedPlan.readFrom(reader),
+          reader.readLong(),
+          reader.readVarint(),
+          new ReplacementRights(
+              reader.readOptional(BinaryReader::readString),
+              reader.readBoolean(),
+              reader.readBoolean()),
+          reader.readLong(),
+          reader.readLong());
+    }
+    if (tag == 1) {
       return new Submit(
           EncodedPlan.readFrom(reader),
           reader.readInts(),
@@ -37,6 +52,64 @@ public sealed interface PartitionRequest<T> {
           reader.readLong());
     }
     return new Read<>(QueryCodec.readQuery(reader), ReadBound.readFrom(reader));
+  }
+
+  /** A request that may save a plan. */
+  sealed interface Write extends PartitionRequest<Acknowledgement> {
+    long waitMillis();
+
+    @Override
+    default void writeResult(Acknowledgement result, BinaryWriter writer) {
+      result.writeTo(writer);
+    }
+
+    @Override
+    default Acknowledgement readResult(BinaryReader reader) {
+      return Acknowledgement.readFrom(reader);
+    }
+  }
+
+  /**
+   * Asks another region's node of the home partition to take a {@link Submission} through all steps
+   * of its filing. It needs cluster version 6.
+   */
+  record Handoff(
+      EncodedPlan plan,
+      long session,
+      long waitMillis,
+      ReplacementRights rights,
+      long until,
+      long authorizedVersion)
+      implements Write {
+    private static final int TAG = 2;
+
+    public static Handoff of(Submission submission) {
+      return new Handoff(
+          submission.encodedPlan(),
+          submission.session(),
+          submission.waitMillis(),
+          submission.rights(),
+          submission.until(),
+          submission.authorizedVersion());
+    }
+
+    public Submission createSubmission(Airspace airspace) {
+      return Submission.create(
+          plan.decodePlan(), plan, airspace, session, waitMillis, rights, until, authorizedVersion);
+    }
+
+    @Override
+    public void writeTo(BinaryWriter writer) {
+      plan.writeTo(writer.writeVarint(TAG));
+      writer
+          .writeLong(session)
+          .writeVarint(waitMillis)
+          .writeOptional(rights.operator(), (operator, target) -> target.writeString(operator))
+          .writeBoolean(rights.includesFlights())
+          .writeBoolean(rights.includesConstraints())
+          .writeLong(until)
+          .writeLong(authorizedVersion);
+    }
   }
 
   /**
@@ -56,7 +129,7 @@ public sealed interface PartitionRequest<T> {
       long expiryMicros,
       long waitMillis,
       long authorizedVersion)
-      implements PartitionRequest<Acknowledgement> {
+      implements Write {
     /** Returns a request that saves nothing, and fails only if the plan exceeds a quota. */
     public static Submit createQuotaProbe(EncodedPlan plan) {
       return new Submit(
@@ -103,16 +176,6 @@ public sealed interface PartitionRequest<T> {
           .writeLong(expiryMicros)
           .writeVarint(waitMillis)
           .writeLong(authorizedVersion);
-    }
-
-    @Override
-    public void writeResult(Acknowledgement result, BinaryWriter writer) {
-      result.writeTo(writer);
-    }
-
-    @Override
-    public Acknowledgement readResult(BinaryReader reader) {
-      return Acknowledgement.readFrom(reader);
     }
   }
 

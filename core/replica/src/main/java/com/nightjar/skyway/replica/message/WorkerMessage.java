@@ -18,9 +18,18 @@ public sealed interface WorkerMessage {
     ResponseHandler<?> handler();
   }
 
-  /** See {@link ReplicaService#submitPlan}. */
-  record SubmitPlan(Submission submission, ResponseHandler<Acknowledgement> handler)
-      implements ClientRequest {}
+  /**
+   * See {@link ReplicaService#submitPlan}.
+   *
+   * @param handoffNode the node of another region that files the plan, or -1
+   */
+  record SubmitPlan(
+      Submission submission, ResponseHandler<Acknowledgement> handler, int handoffNode)
+      implements ClientRequest {
+    public SubmitPlan(Submission submission, ResponseHandler<Acknowledgement> handler) {
+      this(submission, handler, -1);
+    }
+  }
 
   /** See {@link ReplicaService#runQuery}. */
   record RunQuery<T>(Query<T> query, ReadBound bound, ResponseHandler<ReadResult<T>> handler)

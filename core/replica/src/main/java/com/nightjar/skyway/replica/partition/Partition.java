@@ -171,6 +171,8 @@ public final class Partition {
     switch (request) {
       case PartitionRequest.Submit submit ->
           submitPlan(submit, (ResponseHandler<Acknowledgement>) handler);
+      case PartitionRequest.Handoff _ ->
+          throw new IllegalArgumentException("a handoff is for the coordinator");
       case PartitionRequest.Read<?> read when read.query() instanceof Query.AcknowledgedPosition ->
           probe.addRequest(
               gate.getRange().startPosition(), (ResponseHandler<ReadResult<Long>>) handler);

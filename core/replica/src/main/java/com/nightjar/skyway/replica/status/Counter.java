@@ -16,7 +16,8 @@ public enum Counter {
   CROSSING_REFUSALS,
   UNKNOWN_OUTCOMES,
   FORWARDED_PLANS,
-
+  /** The plans that another region filed, because their partitions here were behind. */
+  HANDED_OFF_PLANS,
   REJECTED_PARTS,
   /** Votes of other partitions that were derived from their conditional votes. */
   DERIVED_VOTES,

@@ -10,6 +10,7 @@ import com.nightjar.skyway.replica.MemoryLevel;
 import com.nightjar.skyway.replica.MemoryStatus;
 import com.nightjar.skyway.replica.NodeStatus;
 import com.nightjar.skyway.replica.ReplicaConfig;
+import com.nightjar.skyway.replica.Submission;
 import com.nightjar.skyway.replica.WorkerLayout;
 import com.nightjar.skyway.replication.ReplicationStatus;
 import java.util.ArrayList;
@@ -80,6 +81,7 @@ public final class StatusRegistry {
       new AtomicReference<>(Configuration.INITIAL);
   private final AtomicLong configurationThrough = new AtomicLong(Positions.ORIGIN);
   private volatile ClusterVersion clusterVersion = ClusterVersion.OLDEST;
+  private volatile @Nullable HandoffRoute handoffRoute;
   private volatile long apiDelayMicros;
   private volatile long groupDelayMicros;
   private volatile MemoryLevels memoryLevels = new MemoryLevels(List.of());
@@ -258,6 +260,19 @@ public final class StatusRegistry {
   /** Returns the highest version that a partition has decided. */
   public Configuration getConfiguration() {
     return Objects.requireNonNull(configuration.get());
+  }
+
+  public void publishHandoffRoute(@Nullable HandoffRoute route) {
+    // A repeated write would evict the readers' cache line.
+    if (handoffRoute != null || route != null) {
+      handoffRoute = route;
+    }
+  }
+
+  /** Returns the node to which {@code submission} is handed off, or -1. */
+  public int selectHandoffNode(Submission submission) {
+    HandoffRoute route = handoffRoute;
+    return route == null ? -1 : route.selectNode(submission, getMonotonicMicros());
   }
 
   public void publishClusterVersion(ClusterVersion version) {

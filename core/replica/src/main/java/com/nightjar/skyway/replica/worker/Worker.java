@@ -2,6 +2,7 @@ package com.nightjar.skyway.replica.worker;
 
 import com.nightjar.skyway.model.MalformedDataException;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.replica.Acknowledgement;
 import com.nightjar.skyway.replica.IntervalTimer;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadBound;
@@ -14,6 +15,7 @@ import com.nightjar.skyway.replica.WorkerLayout;
 import com.nightjar.skyway.replica.admission.DeferralLimit;
 import com.nightjar.skyway.replica.admission.DelayExchange;
 import com.nightjar.skyway.replica.admission.DiskLimit;
+import com.nightjar.skyway.replica.admission.HandoffPlanner;
 import com.nightjar.skyway.replica.admission.LoadSpreader;
 import com.nightjar.skyway.replica.admission.MemoryLimit;
 import com.nightjar.skyway.replica.coordinator.CallServer;
@@ -91,6 +93,9 @@ public final class Worker {
   /** Present on {@link WorkerLayout#NETWORK_WORKER} only. */
   private final @Nullable LoadSpreader spreader;
 
+  /** Present on the read worker only. */
+  private final @Nullable HandoffPlanner handoffs;
+
   private final PredecessorGateway gateway;
 
   /** Present on the read worker of a successor only. */
@@ -118,7 +123,7 @@ public final class Worker {
     dispatcher = new BatchDispatcher(config, environment, registry.getLoads());
     coordinator =
         new Coordinator(
-            config, index, environment, registry, directory, outbox, this::startRequest);
+            config, index, environment, registry, directory, outbox, this::startRequest, counters);
     server = new CallServer(environment, outbox, this::startRequest);
     memory =
         index == WorkerLayout.NETWORK_WORKER ? new MemoryLimit(config, registry, outbox) : null;
@@ -129,6 +134,10 @@ public final class Worker {
         index == WorkerLayout.NETWORK_WORKER ? new DelayExchange(config, registry, outbox) : null;
     spreader =
         index == WorkerLayout.NETWORK_WORKER ? new LoadSpreader(config, registry, outbox) : null;
+    handoffs =
+        index == registry.getLayout().getReadWorker()
+            ? new HandoffPlanner(config, registry, directory)
+            : null;
     gateway =
         new PredecessorGateway(
             config.generation(), environment, registry.getLayout().getReadWorker(), outbox);
@@ -242,6 +251,9 @@ public final class Worker {
     if (spreader != null) {
       spreader.runTimers(nowMicros);
     }
+    if (handoffs != null) {
+      handoffs.runTimers(nowMicros);
+    }
     outbox.flushMessages(nowMicros);
     if (oldestEntryMicros != Long.MAX_VALUE) {
       registry.getLoads().getMeter().recordStepDelay(nowMicros - oldestEntryMicros);
@@ -325,11 +337,13 @@ public final class Worker {
     }
   }
 
-  @SuppressWarnings("unchecked") // The read worker gets only reads, whose results are ReadResults.
+  @SuppressWarnings("unchecked") // Each case has the type argument of its request.
   private <T> void startRequest(
       int partition, PartitionRequest<T> request, ResponseHandler<T> handler) {
     HistoryReader history = historyByPartition.get(partition);
-    if (history == null) {
+    if (request instanceof PartitionRequest.Handoff handoff) {
+      coordinator.serveHandoff(handoff, (ResponseHandler<Acknowledgement>) handler);
+    } else if (history == null) {
       startEngineRequest(partition, request, handler);
     } else {
       history.startRead(

@@ -47,6 +47,7 @@ import com.nightjar.skyway.replica.message.SequencerMessage;
 import com.nightjar.skyway.replica.message.WorkerMessage;
 import com.nightjar.skyway.replica.peer.Outbox;
 import com.nightjar.skyway.replica.peer.ShardDirectory;
+import com.nightjar.skyway.replica.status.Counters;
 import com.nightjar.skyway.replica.status.PartitionProgress;
 import com.nightjar.skyway.replica.status.SequencerReport;
 import com.nightjar.skyway.replica.status.StatusRegistry;
@@ -94,10 +95,24 @@ final class CoordinatorTest implements NodeEnvironment, PartitionService {
   private final Outbox outbox = new Outbox(config, this, registry);
   private final Coordinator coordinator =
       new Coordinator(
-          config, 0, this, registry, new ShardDirectory(config, 0, registry, outbox), outbox, this);
+          config,
+          0,
+          this,
+          registry,
+          new ShardDirectory(config, 0, registry, outbox),
+          outbox,
+          this,
+          new Counters());
   private final Coordinator readCoordinator =
       new Coordinator(
-          config, 1, this, registry, new ShardDirectory(config, 1, registry, outbox), outbox, this);
+          config,
+          1,
+          this,
+          registry,
+          new ShardDirectory(config, 1, registry, outbox),
+          outbox,
+          this,
+          new Counters());
 
   /** Answers at once, as a partition on the coordinator's thread does. */
   private Function<PartitionRequest.Read<?>, ReadResult<?>> answerRead =

@@ -16,6 +16,7 @@ import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanRecord;
 import com.nightjar.skyway.model.PlanState;
 import com.nightjar.skyway.model.Replacement;
+import com.nightjar.skyway.model.ReplacementRights;
 import com.nightjar.skyway.model.StateSummary;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Verdict;
@@ -71,6 +72,9 @@ final class MessageFuzzTest {
   void decodesOrRefusesRequestsAndTheirResults() {
     fuzzRequest(
         new PartitionRequest.Submit(PLAN, new int[] {7}, 5, 8, 6, 7, 9),
+        new Acknowledgement(ID, 99, 99, VERDICT));
+    fuzzRequest(
+        new PartitionRequest.Handoff(PLAN, 5, 8, new ReplacementRights("a", true, false), 7, 9),
         new Acknowledgement(ID, 99, 99, VERDICT));
     fuzzRead(new Query.PlanById(ID), new PlanState(DECIDED, ID));
     fuzzRead(

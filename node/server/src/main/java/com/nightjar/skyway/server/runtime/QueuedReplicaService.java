@@ -48,7 +48,8 @@ final class QueuedReplicaService implements ReplicaService {
 
   @Override
   public void submitPlan(Submission submission, ResponseHandler<Acknowledgement> handler) {
-    queueRequest(new WorkerMessage.SubmitPlan(submission, handler), Long.MAX_VALUE);
+    int handoffNode = workers.getRegistry().selectHandoffNode(submission);
+    queueRequest(new WorkerMessage.SubmitPlan(submission, handler, handoffNode), Long.MAX_VALUE);
   }
 
   @Override

@@ -11,7 +11,6 @@ import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
 import com.sun.jdi.Bootstrap;
 import com.sun.jdi.Method;
-import com.sun.jdi.ThreadReference;
 import com.sun.jdi.VirtualMachine;
 import com.sun.jdi.connect.Connector;
 import com.sun.jdi.connect.ListeningConnector;
@@ -84,11 +83,19 @@ final class DebuggedNode implements AutoCloseable {
     return new Socket(healthUri.getHost(), healthUri.getPort());
   }
 
-  ThreadReference findThread(String name) {
-    return machine.allThreads().stream()
-        .filter(thread -> thread.name().equals(name))
-        .findFirst()
-        .orElseThrow();
+  /** Suspends the thread that runs the next step of the first partition. */
+  void stallFirstPartition() {
+    suspendThreadIn("server.runtime.WorkerThreads", "publishDueStatus");
+  }
+
+  /** Suspends the thread that runs the protocol's next poll. */
+  void stallProtocol() {
+    suspendThreadIn("server.runtime.ProtocolLoop", "runPoll");
+  }
+
+  void resumeThreads() {
+    machine.eventRequestManager().deleteAllBreakpoints();
+    machine.resume();
   }
 
   /** Fills the pipe of standard error, which nobody reads. */
@@ -100,18 +107,18 @@ final class DebuggedNode implements AutoCloseable {
 
   /** Suspends the log thread in its next write. */
   void stallLogWrites() {
-    suspendThreadIn("SegmentWriter", "writeFrame");
+    suspendThreadIn("storage.SegmentWriter", "writeFrame");
   }
 
   /** Suspends the store thread in its next checkpoint. */
   void stallCheckpoints() {
-    suspendThreadIn("DiskPlanStore", "writeCheckpoint");
+    suspendThreadIn("storage.DiskPlanStore", "writeCheckpoint");
   }
 
-  private void suspendThreadIn(String storageClassName, String methodName) {
+  private void suspendThreadIn(String className, String methodName) {
     Method method =
         machine
-            .classesByName("com.nightjar.skyway.storage." + storageClassName)
+            .classesByName("com.nightjar.skyway." + className)
             .getFirst()
             .methodsByName(methodName)
             .getFirst();
@@ -126,6 +133,10 @@ final class DebuggedNode implements AutoCloseable {
       assertThat(process.isAlive()).as("runs until its health has \"%s\"", expectedText).isTrue();
       Thread.sleep(100);
     }
+  }
+
+  void assertHealthOmits(String text) throws IOException, InterruptedException {
+    assertThat(requestHealth().body()).doesNotContain(text);
   }
 
   /** Waits for the exit, and returns the exit code. */
@@ -144,11 +155,14 @@ final class DebuggedNode implements AutoCloseable {
     process.destroyForcibly().onExit().join();
   }
 
+  private HttpResponse<String> requestHealth() throws IOException, InterruptedException {
+    return client.send(
+        HttpRequest.newBuilder(healthUri).build(), HttpResponse.BodyHandlers.ofString());
+  }
+
   private boolean hasHealth(int expectedStatus, String expectedText) throws InterruptedException {
     try {
-      HttpResponse<String> response =
-          client.send(
-              HttpRequest.newBuilder(healthUri).build(), HttpResponse.BodyHandlers.ofString());
+      HttpResponse<String> response = requestHealth();
       return response.statusCode() == expectedStatus && response.body().contains(expectedText);
     } catch (IOException _) {
       return false;

@@ -61,13 +61,15 @@ final class NodeStallTest {
       stalledDisk.blockStandardError();
       stalledDisk.stallLogWrites();
       stalledThread.waitForHealth(200, "serving");
-      stalledThread.findThread("partition-0").suspend();
+      stalledThread.stallFirstPartition();
 
       stalledDisk.waitForHealth(503, "the log's disk has stalled");
       stalledThread.waitForHealth(503, "the partition-0 thread has stalled");
-      stalledThread.findThread("partition-0").resume();
+      // The protocol's steps, which send the watermarks, go on.
+      stalledThread.assertHealthOmits("protocol");
+      stalledThread.resumeThreads();
       stalledThread.waitForHealth(200, "serving");
-      stalledThread.findThread("protocol").suspend();
+      stalledThread.stallProtocol();
       stalledThread.waitForHealth(503, "the protocol thread has stalled");
       stalledThread.process.toHandle().destroy();
 

@@ -10,19 +10,21 @@ import java.util.regex.Pattern;
 
 /**
  * How long each thread that serves plans has run, and has waited for a processor, by Linux's
- * scheduler statistics. Compilation, collection and idle polling do not count.
+ * scheduler statistics. Compilation, collection and idle polling do not count. Tasks change
+ * threads, so their CPU times come from the scheduler.
  */
-record ThreadUsage(long timeNanos, Map<Path, Times> timesByThread) {
-  private static final Pattern SERVING_THREAD_NAME =
-      Pattern.compile("partition|protocol|reader|log|store|skyway-api");
+record ThreadUsage(
+    long timeNanos, Map<Path, Times> timesByThread, Map<Integer, Long> cpuNanosByTask) {
+  private static final Pattern SERVING_THREAD_NAME = Pattern.compile("step|log|store|skyway-api");
 
   record Times(long runningNanos, long waitingNanos) {}
 
-  /** The processors that all threads have needed, and that the busiest one has. */
+  /** The processors that all threads have needed, and that the busiest task has. */
   record Demand(double totalCores, double busiestThreadCores) {}
 
   /** {@code taskDirectory} is the process's {@code /proc/PID/task}. */
-  static ThreadUsage readUsage(Path taskDirectory, long timeNanos) throws IOException {
+  static ThreadUsage readUsage(
+      Path taskDirectory, long timeNanos, Map<Integer, Long> cpuNanosByTask) throws IOException {
     Map<Path, Times> timesByThread = new HashMap<>();
     try (DirectoryStream<Path> threads = Files.newDirectoryStream(taskDirectory)) {
       for (Path thread : threads) {
@@ -37,7 +39,7 @@ record ThreadUsage(long timeNanos, Map<Path, Times> timesByThread) {
         }
       }
     }
-    return new ThreadUsage(timeNanos, timesByThread);
+    return new ThreadUsage(timeNanos, timesByThread, cpuNanosByTask);
   }
 
   /**
@@ -48,15 +50,21 @@ record ThreadUsage(long timeNanos, Map<Path, Times> timesByThread) {
     double elapsedNanos = (double) Math.max(1, timeNanos - earlier.timeNanos);
     double runningCores = 0;
     double waitingCores = 0;
-    double busiestCores = 0;
     for (Map.Entry<Path, Times> entry : timesByThread.entrySet()) {
       Times start = earlier.timesByThread.getOrDefault(entry.getKey(), new Times(0, 0));
       double running = (double) (entry.getValue().runningNanos - start.runningNanos) / elapsedNanos;
       double waiting = (double) (entry.getValue().waitingNanos - start.waitingNanos) / elapsedNanos;
       runningCores += running;
       waitingCores += waiting;
-      busiestCores = Math.max(busiestCores, running + waiting);
     }
+    long busiestNanos = 0;
+    for (Map.Entry<Integer, Long> entry : cpuNanosByTask.entrySet()) {
+      long startNanos = earlier.cpuNanosByTask.getOrDefault(entry.getKey(), 0L);
+      busiestNanos = Math.max(busiestNanos, entry.getValue() - startNanos);
+    }
+    // A task waits for a processor as the threads do on average.
+    double waitFactor = runningCores == 0 ? 1 : 1 + waitingCores / runningCores;
+    double busiestCores = Math.min(1, (double) busiestNanos / elapsedNanos * waitFactor);
     return new Demand(
         runningCores + waitingCores * Math.max(0, 1 - runningCores / processorCount), busiestCores);
   }

@@ -3,6 +3,7 @@ package com.nightjar.skyway.server.admin;
 import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.server.filing.TrafficMeter;
+import com.nightjar.skyway.server.scheduling.StepScheduler;
 import com.nightjar.skyway.sharding.NodeUsage;
 import com.nightjar.skyway.sharding.SampledPlan;
 import com.nightjar.skyway.sharding.ShardBalancer;
@@ -19,11 +20,13 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +51,7 @@ public final class UsageService implements AutoCloseable {
   private final Deque<ThreadUsage> readings = new ArrayDeque<>();
 
   private long savedMillis;
+  private volatile Supplier<Map<Integer, Long>> cpuNanosByTask = Map::of;
 
   /** {@code sampleFile} keeps the sample across restarts. */
   public UsageService(@Nullable Path sampleFile) {
@@ -63,6 +67,16 @@ public final class UsageService implements AutoCloseable {
               SAVE_INTERVAL_SECONDS,
               TimeUnit.SECONDS);
     }
+  }
+
+  /** Makes the usage include that of the busiest task of {@code scheduler}. */
+  public void watchTasks(StepScheduler scheduler) {
+    cpuNanosByTask = scheduler::measureCpuNanosByTask;
+    // The tasks may have run before the first reading.
+    thread.execute(() -> {
+      readings.clear();
+      addReading();
+    });
   }
 
   public TrafficMeter getTraffic() {
@@ -104,9 +118,9 @@ public final class UsageService implements AutoCloseable {
     }
   }
 
-  private static ThreadUsage readThreads() {
+  private ThreadUsage readThreads() {
     try {
-      return ThreadUsage.readUsage(TASK_DIRECTORY, System.nanoTime());
+      return ThreadUsage.readUsage(TASK_DIRECTORY, System.nanoTime(), cpuNanosByTask.get());
     } catch (IOException error) {
       throw new UncheckedIOException("cannot read " + TASK_DIRECTORY, error);
     }

@@ -1,8 +1,5 @@
 package com.nightjar.skyway.server.admission;
 
-import com.nightjar.skyway.replica.NodeLoad;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -13,8 +10,6 @@ import java.util.function.Predicate;
 
 /** Measures event loops by submitting a task to each. One thread calls it. */
 public final class LoadProbe {
-  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
-
   private final List<LoopProbe> probes = new ArrayList<>();
 
   /** A loop for which {@code isIdle} holds has no load, and is not woken. */
@@ -22,15 +17,13 @@ public final class LoadProbe {
     eventLoops.forEach(loop -> probes.add(new LoopProbe(loop, () -> isIdle.test(loop))));
   }
 
-  /** Returns the longest delay and the highest utilization of any loop, and no group delay. */
-  public NodeLoad measureLoad() {
+  /** Returns the longest delay of any loop. */
+  public long measureDelayMicros() {
     long delayNanos = 0;
-    double utilization = 0;
     for (LoopProbe probe : probes) {
       delayNanos = Math.max(delayNanos, probe.sampleDelayNanos());
-      utilization = Math.max(utilization, probe.utilization);
     }
-    return new NodeLoad(TimeUnit.NANOSECONDS.toMicros(delayNanos), 0, utilization);
+    return TimeUnit.NANOSECONDS.toMicros(delayNanos);
   }
 
   private static final class LoopProbe {
@@ -39,10 +32,7 @@ public final class LoadProbe {
     private long sampleNanos = System.nanoTime();
     private long submitNanos = sampleNanos;
     private long previousDelayNanos;
-    private long sampleCpuNanos;
-    private long sampleThreadId;
     private volatile boolean isPending;
-    private volatile double utilization;
 
     LoopProbe(Executor eventLoop, BooleanSupplier isIdle) {
       this.isIdle = isIdle;
@@ -52,7 +42,6 @@ public final class LoadProbe {
     /** Returns the shorter wait of the last two tasks, so that one pause does not count. */
     long sampleDelayNanos() {
       if (!isPending && isIdle.getAsBoolean()) {
-        utilization = 0;
         previousDelayNanos = 0;
         return 0;
       }
@@ -76,15 +65,7 @@ public final class LoadProbe {
     }
 
     private void recordSample() {
-      long nowNanos = System.nanoTime();
-      long cpuNanos = THREADS.getCurrentThreadCpuTime();
-      // Another thread may have taken over the loop.
-      if (Thread.currentThread().threadId() == sampleThreadId) {
-        utilization = (double) (cpuNanos - sampleCpuNanos) / (nowNanos - sampleNanos);
-      }
-      sampleThreadId = Thread.currentThread().threadId();
-      sampleNanos = nowNanos;
-      sampleCpuNanos = cpuNanos;
+      sampleNanos = System.nanoTime();
       isPending = false;
     }
   }

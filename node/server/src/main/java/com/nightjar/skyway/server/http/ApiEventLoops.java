@@ -1,85 +1,86 @@
 package com.nightjar.skyway.server.http;
 
 import com.nightjar.skyway.server.grpc.GrpcConnections;
+import com.nightjar.skyway.server.scheduling.ScheduledEventLoop;
+import com.nightjar.skyway.server.scheduling.StepScheduler;
+import com.nightjar.skyway.server.scheduling.StepTask;
+import com.nightjar.skyway.server.scheduling.TaskGroup;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.DefaultChannelPromise;
-import io.netty.channel.IoEventLoop;
-import io.netty.channel.IoHandlerFactory;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.util.concurrent.FastThreadLocalThread;
+import io.netty.channel.EventLoop;
+import io.netty.channel.MultithreadEventLoopGroup;
 import io.netty.util.concurrent.ImmediateEventExecutor;
+import io.netty.util.concurrent.ImmediateExecutor;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
- * The event loops of the API. A new connection goes to the one with the fewest. As many threads run
- * them as the load needs. See journal/api-threads.md.
+ * The event loops of the API. A new connection goes to the one with the fewest. See
+ * journal/run-to-completion.md.
  */
-final class ApiEventLoops extends MultiThreadIoEventLoopGroup {
-  private record LoopUsage(ApiEventLoop eventLoop, AtomicInteger connectionCount) {}
+final class ApiEventLoops extends MultithreadEventLoopGroup {
+  private record LoopUsage(ScheduledEventLoop eventLoop, AtomicInteger connectionCount) {}
 
   private final int grpcPort;
   private final ConnectionLimit httpLimit = ConnectionLimit.createShare(2);
   private final ConnectionLimit grpcLimit;
   private final List<LoopUsage> usages = new ArrayList<>();
 
-  private final ApiEventLoop[] loops;
-  private final Runnable onPollEnd;
+  private final StepScheduler scheduler;
+  private final TaskGroup taskGroup = new TaskGroup();
+  private final AtomicLong pollIntervalNanos;
   private volatile Consumer<Channel> onGrpcConnection = _ -> {};
-  private volatile int threadCount;
-  private volatile long pollIntervalNanos;
 
-  /** {@code onPollEnd} runs on each thread before it sleeps. */
-  ApiEventLoops(int eventLoopCount, int grpcPort, Runnable onPollEnd) {
-    this(eventLoopCount, grpcPort, ConnectionLimit.createShare(8), onPollEnd);
+  ApiEventLoops(int eventLoopCount, int grpcPort, StepScheduler scheduler) {
+    this(eventLoopCount, grpcPort, ConnectionLimit.createShare(8), scheduler);
   }
 
-  ApiEventLoops(int eventLoopCount, int grpcPort, ConnectionLimit grpcLimit, Runnable onPollEnd) {
-    super(eventLoopCount, createThreadFactory(), EpollIoHandler.newFactory());
+  ApiEventLoops(
+      int eventLoopCount, int grpcPort, ConnectionLimit grpcLimit, StepScheduler scheduler) {
+    AtomicLong intervalNanos = new AtomicLong();
+    Supplier<ScheduledEventLoop> loopFactory =
+        () ->
+            new ScheduledEventLoop(
+                scheduler,
+                StepTask.Priority.API,
+                intervalNanos::get,
+                () -> intervalNanos.get() * 3 / 2);
+    super(eventLoopCount, ImmediateExecutor.INSTANCE, loopFactory);
     this.grpcPort = grpcPort;
     this.grpcLimit = grpcLimit;
-    this.onPollEnd = onPollEnd;
-    threadCount = eventLoopCount;
-    forEach(loop -> usages.add(new LoopUsage((ApiEventLoop) loop, new AtomicInteger())));
-    loops = usages.stream().map(LoopUsage::eventLoop).toArray(ApiEventLoop[]::new);
+    this.scheduler = scheduler;
+    pollIntervalNanos = intervalNanos;
+    forEach(loop -> usages.add(new LoopUsage((ScheduledEventLoop) loop, new AtomicInteger())));
+    listLoops().forEach(loop -> loop.startLoop(taskGroup));
   }
 
   @Override
-  protected IoEventLoop newChild(Executor executor, IoHandlerFactory factory, Object... arguments) {
-    return new ApiEventLoop(this, executor);
+  protected EventLoop newChild(Executor executor, Object... arguments) {
+    return (EventLoop) ((Supplier<?>) arguments[0]).get();
   }
 
-  /** Sets how many threads run the busy loops, and the longest time between two of their polls. */
-  void setSchedule(int newThreadCount, long newPollIntervalNanos) {
-    threadCount = newThreadCount;
-    pollIntervalNanos = newPollIntervalNanos;
+  /** Sets how many busy loops may run at once, and the time between two of a busy loop's polls. */
+  void setSchedule(int maxRunningCount, long newPollIntervalNanos) {
+    taskGroup.setMaxRunningCount(Math.min(maxRunningCount, usages.size()));
+    pollIntervalNanos.set(newPollIntervalNanos);
   }
 
-  long getPollIntervalNanos() {
-    return pollIntervalNanos;
+  List<ScheduledEventLoop> listLoops() {
+    return usages.stream().map(LoopUsage::eventLoop).toList();
   }
 
-  ApiEventLoop[] getLoops() {
-    return loops;
-  }
-
-  /** Returns the loop whose thread should run {@code loop} while that is busy. */
-  ApiEventLoop selectDriver(ApiEventLoop loop) {
-    return loops[Arrays.asList(loops).indexOf(loop) % threadCount];
-  }
-
-  void finishPoll() {
-    onPollEnd.run();
+  /** See {@link StepScheduler#measureUtilization}. */
+  double measureUtilization() {
+    return scheduler.measureUtilization(taskGroup);
   }
 
   /** Returns the registry of the gRPC connections that are accepted from now on. */
@@ -92,18 +93,6 @@ final class ApiEventLoops extends MultiThreadIoEventLoopGroup {
 
   ConnectionLimit getHttpLimit() {
     return httpLimit;
-  }
-
-  /** Makes the loops that sleep between two polls run their tasks and poll now. */
-  void endPollIntervals() {
-    for (ApiEventLoop loop : loops) {
-      loop.wakeIfNeeded();
-    }
-  }
-
-  private static ThreadFactory createThreadFactory() {
-    AtomicInteger threadCount = new AtomicInteger();
-    return task -> new FastThreadLocalThread(task, "skyway-api-" + threadCount.incrementAndGet());
   }
 
   @Override

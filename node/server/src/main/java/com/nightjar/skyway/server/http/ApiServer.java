@@ -6,6 +6,8 @@ import com.nightjar.skyway.replica.ReplicaService;
 import com.nightjar.skyway.server.admission.LoadProbe;
 import com.nightjar.skyway.server.configuration.ApiConfig;
 import com.nightjar.skyway.server.grpc.GrpcServer;
+import com.nightjar.skyway.server.scheduling.ScheduledEventLoop;
+import com.nightjar.skyway.server.scheduling.StepScheduler;
 import com.nightjar.skyway.server.service.ApiServices;
 import com.nightjar.skyway.server.transport.CongestionControl;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -24,7 +26,6 @@ import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -61,18 +62,25 @@ public final class ApiServer implements AutoCloseable {
       new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
   private @Nullable GrpcServer grpcServer;
 
-  private ApiServer(ApiConfig config, ReplicaService replica, PrometheusMeterRegistry registry) {
+  private ApiServer(
+      ApiConfig config,
+      ReplicaService replica,
+      StepScheduler scheduler,
+      PrometheusMeterRegistry registry) {
     services = ApiServices.create(config, replica, registry);
-    eventLoops =
-        new ApiEventLoops(
-            config.eventLoopCount(), config.getNode().grpcPort(), replica::flushRequests);
+    services.usage().watchTasks(scheduler);
+    eventLoops = new ApiEventLoops(config.eventLoopCount(), config.getNode().grpcPort(), scheduler);
   }
 
   /** Returns once the ports are bound. */
   public static ApiServer start(
-      ApiConfig config, ReplicaService replica, PrometheusMeterRegistry registry, Logger logger)
+      ApiConfig config,
+      ReplicaService replica,
+      StepScheduler scheduler,
+      PrometheusMeterRegistry registry,
+      Logger logger)
       throws IOException {
-    ApiServer server = new ApiServer(config, replica, registry);
+    ApiServer server = new ApiServer(config, replica, scheduler, registry);
     try {
       server.bindPorts(registry, logger);
       server.startAdmissionControl();
@@ -86,11 +94,6 @@ public final class ApiServer implements AutoCloseable {
   /** Sets what learns that the admission control, which starts queued requests, has failed. */
   public void setFailureHandler(Thread.UncaughtExceptionHandler handler) {
     services.admission().setFailureHandler(handler);
-  }
-
-  /** Writes the answers that the replica has given, ahead of the next poll. */
-  public void flushResponses() {
-    eventLoops.endPollIntervals();
   }
 
   /**
@@ -155,25 +158,22 @@ public final class ApiServer implements AutoCloseable {
   }
 
   private void startAdmissionControl() {
-    LoadProbe probe = new LoadProbe(List.of(eventLoops.getLoops()), ApiEventLoop::isIdle);
-    ThreadCountController threads =
-        new ThreadCountController(
-            eventLoops.executorCount(), Runtime.getRuntime().availableProcessors());
+    LoadProbe probe = new LoadProbe(eventLoops.listLoops(), ScheduledEventLoop::isIdle);
+    // It leaves half of the processors to deciding. See journal/input-backlog.md.
+    int usualMaxRunningCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
     services
         .admission()
         .startControl(isShedding -> {
-          NodeLoad load = probe.measureLoad();
           long inputDelayMicros = inputBacklog.takeDelayMicros();
-          long delayMicros = Math.max(load.delayMicros(), isShedding ? inputDelayMicros : 0);
-          // A batch of verdicts ends the interval early, which aligns the polls with the
-          // protocol's.
+          long delayMicros =
+              Math.max(probe.measureDelayMicros(), isShedding ? inputDelayMicros : 0);
           eventLoops.setSchedule(
-              threads.updateThreadCount(load.utilization(), delayMicros, isShedding),
+              isShedding ? eventLoops.executorCount() : usualMaxRunningCount,
               TimeUnit.MICROSECONDS.toNanos(
-                      services.replica().getStatus().replication().pollIntervals().commitMicros())
-                  * 5
-                  / 4);
-          return services.replica().measureLoad(new NodeLoad(delayMicros, 0, load.utilization()));
+                  services.replica().getStatus().replication().pollIntervals().commitMicros()));
+          return services
+              .replica()
+              .measureLoad(new NodeLoad(delayMicros, 0, eventLoops.measureUtilization()));
         });
   }
 

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.http;
 
+import com.nightjar.skyway.server.scheduling.ScheduledEventLoop;
 import com.nightjar.skyway.server.security.ApiSecurity;
 import com.nightjar.skyway.server.service.ApiServices;
 import io.netty.buffer.ByteBuf;
@@ -71,7 +72,7 @@ final class ConnectionInitializer extends ChannelInitializer<Channel> {
         .pipeline()
         .addLast(
             inputBacklog.createHandler(() -> {
-              ((ApiEventLoop) channel.eventLoop()).reportUnreadInput();
+              ((ScheduledEventLoop) channel.eventLoop()).reportUnreadInput();
               services.deadlines().recordUnreadInput();
             }));
     if (sslContext != null) {

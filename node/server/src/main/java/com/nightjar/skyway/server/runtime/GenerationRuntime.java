@@ -15,6 +15,8 @@ import com.nightjar.skyway.replica.status.StatusRegistry;
 import com.nightjar.skyway.replication.ReplicationStatus;
 import com.nightjar.skyway.server.cluster.ClusterOrigin;
 import com.nightjar.skyway.server.cluster.DiskHistory;
+import com.nightjar.skyway.server.scheduling.StepScheduler;
+import com.nightjar.skyway.server.scheduling.TaskGroup;
 import com.nightjar.skyway.server.transport.PeerListener;
 import com.nightjar.skyway.server.transport.PeerTransport;
 import com.nightjar.skyway.server.transport.TrafficClass;
@@ -51,6 +53,7 @@ final class GenerationRuntime {
 
   private final ReplicaConfig config;
   private final FailureLatch failure;
+  private final StepScheduler scheduler;
   private final PeerTransport transport;
   private final long transportId;
   private final DataDirectory dataDirectory;
@@ -71,11 +74,13 @@ final class GenerationRuntime {
       DataDirectory dataDirectory,
       NodeConfigs configs,
       PeerListener listener,
-      FailureLatch failure)
+      FailureLatch failure,
+      StepScheduler scheduler)
       throws IOException {
     this.layout = layout;
     this.dataDirectory = dataDirectory;
     this.failure = failure;
+    this.scheduler = scheduler;
     this.config = config;
     TransportConfig transportConfig = configs.createTransportConfig(layout, config);
     transportId = transportConfig.transportId();
@@ -100,9 +105,8 @@ final class GenerationRuntime {
     for (Map.Entry<Integer, DiskPlanStore> entry : replica.storesByPartition().entrySet()) {
       origin.checkStore(entry.getKey(), entry.getValue());
     }
-    workers = new WorkerThreads(config, replica, failure);
-    protocolLoop =
-        new ProtocolLoop(replica, config.flushIntervalMicros(), failure, workers::wakeIfNeeded);
+    workers = new WorkerThreads(config, replica, failure, scheduler);
+    protocolLoop = new ProtocolLoop(replica, config.flushIntervalMicros(), failure, scheduler);
     bulkLoop =
         new MultiThreadIoEventLoopGroup(
                 1, new DefaultThreadFactory("bulk", true), EpollIoHandler.newFactory())
@@ -127,7 +131,7 @@ final class GenerationRuntime {
                     store::isWritingCheckpoint,
                     Duration.ofSeconds(15),
                     Duration.ofSeconds(120))));
-    stallDetectors.add(protocolLoop.getThread().createStallDetector());
+    stallDetectors.add(protocolLoop.createStallDetector());
     stallDetectors.addAll(workers.createStallDetectors());
   }
 
@@ -262,20 +266,18 @@ final class GenerationRuntime {
     replica.environment().postToSequencer(new SequencerMessage.UnblockFirstStart(hasGroupRun));
   }
 
-  /** Starts the threads and the recovery. {@code apiWakeup} runs after each batch of verdicts. */
-  void startReplica(Runnable apiWakeup) {
+  /** Starts the tasks and the recovery. */
+  void startReplica() {
     reportFirstLog();
-    workers.setApiWakeup(apiWakeup);
     transport.openEndpoint(
-        TrafficClass.LIVE, protocolLoop.getThread().getEventLoop(), protocolLoop::handleMessage);
-    transport.openEndpoint(
-        TrafficClass.WORKER, workers.getNetworkThread().getEventLoop(), workers::handleMessage);
+        TrafficClass.LIVE, protocolLoop.getEventLoop(), protocolLoop::handleMessage);
+    transport.openEndpoint(TrafficClass.WORKER, workers.getNetworkLoop(), workers::handleMessage);
     transport.openEndpoint(TrafficClass.BULK, bulkLoop, this::handleBulkMessage);
     transport.startAccepting();
     replica.sequencer().startRecovery();
-    workers.startThreads();
+    workers.startTasks();
     storeRepair.startScrubbing(failure);
-    protocolLoop.getThread().startThread();
+    protocolLoop.startTask(scheduler, new TaskGroup());
   }
 
   /** Fails the health check, and later the node, if the log or one of the threads stalls. */
@@ -325,12 +327,12 @@ final class GenerationRuntime {
             || status.recovery().isAwaitingProxies());
   }
 
-  /** Stops the threads, and closes the files unless the node has failed. */
+  /** Stops the tasks, and closes the files unless the node has failed. */
   void stopReplica() throws IOException, InterruptedException {
     transport.stopAccepting();
     storeRepair.stopRepairs();
-    protocolLoop.getThread().stopThread();
-    workers.stopThreads();
+    protocolLoop.stopTask();
+    workers.stopTasks();
     bulkLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS).await();
     if (!failure.hasFailed()) {
       try (dataDirectory) {

@@ -5,6 +5,7 @@ import com.nightjar.skyway.replica.GenerationRouter;
 import com.nightjar.skyway.replica.ReplicaService;
 import com.nightjar.skyway.server.cluster.DiskHistory;
 import com.nightjar.skyway.server.cluster.NodeDirectory;
+import com.nightjar.skyway.server.scheduling.StepScheduler;
 import com.nightjar.skyway.server.transport.PeerListener;
 import com.nightjar.skyway.storage.DataDirectory;
 import java.io.IOException;
@@ -30,7 +31,7 @@ final class Generations {
   private final NodeConfigs configs;
   private final PeerListener listener;
   private final FailureLatch failure;
-  private final Runnable apiWakeup;
+  private final StepScheduler scheduler;
   private final GenerationRouter router;
   private final HistoryExchange historyExchange;
   private final DiskHistory diskHistory;
@@ -48,14 +49,14 @@ final class Generations {
       PeerListener listener,
       HistoryExchange historyExchange,
       FailureLatch failure,
-      Runnable apiWakeup,
+      StepScheduler scheduler,
       Runnable lockListener)
       throws IOException {
     this.settings = settings;
     this.configs = configs;
     this.listener = listener;
     this.failure = failure;
-    this.apiWakeup = apiWakeup;
+    this.scheduler = scheduler;
     this.historyExchange = historyExchange;
     diskHistory = new DiskHistory(new NodeDirectory(settings.dataDirectory()));
     List<GenerationRuntime> loaded = new ArrayList<>();
@@ -116,7 +117,7 @@ final class Generations {
       replicas.getFirst().markGroupUsed();
     }
     isStarted = true;
-    replicas.forEach(replica -> replica.startReplica(apiWakeup));
+    replicas.forEach(GenerationRuntime::startReplica);
   }
 
   /**
@@ -137,7 +138,7 @@ final class Generations {
         removeUnneededReplica(neededIds);
         beforeStart.runTask();
         if (isStarted) {
-          successor.startReplica(apiWakeup);
+          successor.startReplica();
         }
       }
     }
@@ -155,7 +156,13 @@ final class Generations {
     diskHistory.recordLayout(layout);
     GenerationRuntime replica =
         new GenerationRuntime(
-            layout, configs.createReplicaConfig(layout), directory, configs, listener, failure);
+            layout,
+            configs.createReplicaConfig(layout),
+            directory,
+            configs,
+            listener,
+            failure,
+            scheduler);
     replica.setRemotePredecessor(historyExchange.createPredecessor(layout.id()));
     replica.recordRecovery(diskHistory);
     return replica;

@@ -17,6 +17,7 @@ import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.server.cluster.Lineage;
 import com.nightjar.skyway.server.cluster.NodeDirectory;
 import com.nightjar.skyway.server.cluster.NodeLayoutCopy;
+import com.nightjar.skyway.server.scheduling.StepScheduler;
 import com.nightjar.skyway.server.transport.PeerListener;
 import com.nightjar.skyway.storage.DataDirectory;
 import java.io.IOException;
@@ -89,6 +90,7 @@ final class LayoutManager {
       NodeConfigs configs,
       PeerListener listener,
       FailureLatch failure,
+      StepScheduler scheduler,
       NodeApi api,
       Runnable lockListener)
       throws IOException {
@@ -167,7 +169,7 @@ final class LayoutManager {
             listener,
             historyExchange,
             failure,
-            api::flushResponses,
+            scheduler,
             lockListener);
     firstStart =
         new FirstStartGuard(

@@ -3,11 +3,9 @@ package com.nightjar.skyway.server.runtime;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import com.nightjar.skyway.server.scheduling.SystemCalls;
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandle;
 
 /**
  * Scheduling hints for the calling thread on x86-64 Linux. Threads that it starts afterwards
@@ -31,14 +29,6 @@ public final class LinuxScheduler {
   private static final int BATCH_NICE_INCREMENT = 10;
   private static final int SCHED_BATCH = 3;
   private static final long CALLING_THREAD = 0;
-
-  private static final MethodHandle SYSCALL =
-      Linker.nativeLinker()
-          .downcallHandle(
-              Linker.nativeLinker().defaultLookup().findOrThrow("syscall"),
-              FunctionDescriptor.of(
-                  JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
-              Linker.Option.firstVariadicArg(1));
 
   private LinuxScheduler() {}
 
@@ -83,10 +73,6 @@ public final class LinuxScheduler {
 
   private static long callKernel(
       long number, long threadId, MemorySegment attributes, long argument) {
-    try {
-      return (long) SYSCALL.invokeExact(number, threadId, attributes.address(), argument, 0L);
-    } catch (Throwable error) {
-      throw new IllegalStateException("system call " + number + " could not be made", error);
-    }
+    return SystemCalls.callKernel(number, threadId, attributes.address(), argument, 0);
   }
 }

@@ -55,13 +55,6 @@ final class NodeApi {
     }
   }
 
-  void flushResponses() {
-    ApiServer running = server;
-    if (running != null) {
-      running.flushResponses();
-    }
-  }
-
   /**
    * Answers the requests in progress. {@code afterNotice} runs once clients have been told to
    * leave, and {@code afterResponses} once their requests are answered.

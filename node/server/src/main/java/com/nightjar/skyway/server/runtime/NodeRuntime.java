@@ -4,6 +4,7 @@ import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.replica.NodeStatus;
 import com.nightjar.skyway.server.configuration.ApiConfig;
 import com.nightjar.skyway.server.http.ApiServer;
+import com.nightjar.skyway.server.scheduling.StepScheduler;
 import com.nightjar.skyway.server.transport.PeerListener;
 import com.nightjar.skyway.server.transport.PeerTls;
 import java.io.IOException;
@@ -30,6 +31,7 @@ public final class NodeRuntime {
   private static final Duration REJOIN_TIMEOUT = Duration.ofSeconds(20);
 
   private final FailureLatch failure = new FailureLatch();
+  private final StepScheduler scheduler = new StepScheduler(failure);
   private final Logger logger;
   private final NodeConfigs configs;
   private final PeerListener listener;
@@ -55,7 +57,8 @@ public final class NodeRuntime {
             () -> preparation.accept(isRecovering::get), NodeRuntime::startLowPriorityThread);
     api = new NodeApi(logger);
     layoutManager =
-        new LayoutManager(settings, configs, listener, failure, api, () -> locked.complete(true));
+        new LayoutManager(
+            settings, configs, listener, failure, scheduler, api, () -> locked.complete(true));
     generations = layoutManager.getGenerations();
     monitor = new NodeMonitor(settings, generations, listener, failure);
     monitor.watchDisk();
@@ -86,7 +89,8 @@ public final class NodeRuntime {
     ApiConfig apiConfig = configs.createApiConfig(new LayoutSteps(layoutManager), listener);
     api.startServer(() -> {
       ApiServer server =
-          ApiServer.start(apiConfig, generations.getService(), monitor.getRegistry(), logger);
+          ApiServer.start(
+              apiConfig, generations.getService(), scheduler, monitor.getRegistry(), logger);
       server.setFailureHandler(failure);
       return server;
     });
@@ -174,6 +178,7 @@ public final class NodeRuntime {
     layoutManager.stopChanges();
     api.stopServer();
     layoutManager.stopReplicas();
+    scheduler.stopThreads();
     if (!failure.hasFailed()) {
       logger.info("stopped");
     }

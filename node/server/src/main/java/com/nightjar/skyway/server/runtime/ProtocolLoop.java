@@ -5,19 +5,20 @@ import com.nightjar.skyway.replica.message.SequencerMessage;
 import com.nightjar.skyway.replica.sequencer.Sequencer;
 import com.nightjar.skyway.replication.PollIntervals;
 import com.nightjar.skyway.replication.SyncRequest;
+import com.nightjar.skyway.server.scheduling.StepEventLoop;
+import com.nightjar.skyway.server.scheduling.StepScheduler;
+import io.netty.channel.EventLoop;
 import java.nio.ByteBuffer;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The thread of the {@link Sequencer} and the live connections. It sleeps, and polls its sockets,
- * queue and log on a {@link PollSchedule}. Only a sync that a peer's commit waits for wakes it, or
- * a proposal while it is idle or its commits have no slack. See journal/node-runtime.md and
- * journal/frame-pacing.md.
+ * The task of the {@link Sequencer} and the live connections. It polls its sockets, queue and log
+ * on a {@link PollSchedule}. Between polls it runs only for a sync that a peer's commit waits for,
+ * or for a proposal while it is idle or its commits have no slack. It never waits for a running
+ * thread. See journal/run-to-completion.md and journal/frame-pacing.md.
  */
-final class ProtocolLoop {
+final class ProtocolLoop extends CoreTask {
   private static final int BULK_BYTES_PER_POLL = 256 << 10;
 
   /** A node that passes on its commits this often has no slack, and the CPU for more wake-ups. */
@@ -26,14 +27,13 @@ final class ProtocolLoop {
   private final LoadedReplica replica;
   private final Sequencer sequencer;
   private final PollSchedule schedule;
-  private final Runnable workerWakeup;
   private final BulkInbox catchUpInbox = new BulkInbox();
-  private final CoreThread thread;
 
-  /** The parked thread, if a proposal should wake it. */
-  private volatile @Nullable Thread wakeableThread;
+  /** Other threads' tasks wait for the next poll. */
+  private final StepEventLoop eventLoop = new StepEventLoop(() -> {});
 
-  private boolean hasShardMessage;
+  private volatile boolean hasProposal;
+  private boolean stampsAtOnce;
   private long highestEntryPosition;
   private long reportedSequence;
 
@@ -41,18 +41,18 @@ final class ProtocolLoop {
       LoadedReplica replica,
       long flushIntervalMicros,
       FailureLatch failure,
-      Runnable workerWakeup) {
+      StepScheduler scheduler) {
+    super("protocol", failure);
     this.replica = replica;
     this.sequencer = replica.sequencer();
     this.schedule =
         new PollSchedule(TimeUnit.MICROSECONDS.toNanos(flushIntervalMicros), System.nanoTime());
-    this.workerWakeup = workerWakeup;
-    this.thread = new CoreThread("protocol", failure, this::runPoll);
-    replica.environment().setSequencerWakeup(this::wakeForProposal);
+    replica.environment().setProposalListener(() -> hasProposal = true);
+    replica.syncProgress().setWakeup(scheduler::wakeIfNeeded);
   }
 
-  CoreThread getThread() {
-    return thread;
+  EventLoop getEventLoop() {
+    return eventLoop;
   }
 
   BulkInbox getCatchUpInbox() {
@@ -63,12 +63,42 @@ final class ProtocolLoop {
     if (category == MessageCategory.BULK) {
       schedule.recordActivity(System.nanoTime());
     }
-    hasShardMessage |= category == MessageCategory.PROPOSAL;
-    thread.runGuarded(() -> sequencer.receiveMessage(sourceNode, category, payload));
+    runGuarded(() -> sequencer.receiveMessage(sourceNode, category, payload));
+  }
+
+  @Override
+  public boolean hasWork() {
+    return (hasProposal && stampsAtOnce) || replica.syncProgress().hasAwaitedSync(reportedSequence);
+  }
+
+  @Override
+  NextStep runCoreStep() {
+    eventLoop.enterLoop();
+    if (hasProposal) {
+      hasProposal = false;
+      schedule.recordActivity(System.nanoTime());
+    }
+    if (schedule.getNextPollNanos() - System.nanoTime() <= 0) {
+      runPoll();
+    } else {
+      sendUrgentOutput();
+    }
+    eventLoop.runTasks();
+    eventLoop.exitLoop();
+    stampsAtOnce =
+        schedule.isIdle() || getPollIntervals().commitMicros() <= MAX_URGENT_INTERVAL_MICROS;
+    long pollNanos = schedule.getNextPollNanos();
+    return new NextStep(Priority.PROTOCOL, /* isLimited= */ false, 0, pollNanos, pollNanos);
+  }
+
+  @Override
+  void closeTask() {
+    eventLoop.enterLoop();
+    eventLoop.closeLoop();
+    eventLoop.exitLoop();
   }
 
   private void runPoll() {
-    waitForPoll();
     replica
         .registry()
         .getLoads()
@@ -78,7 +108,8 @@ final class ProtocolLoop {
     boolean isFlushDue =
         schedule.startPoll(
             System.nanoTime(), TimeUnit.MICROSECONDS.toNanos(getPollIntervals().frameMicros()));
-    thread.getEventLoop().runNow();
+    eventLoop.pollSockets();
+    eventLoop.runTasks();
     catchUpInbox.deliverMessages(
         BULK_BYTES_PER_POLL,
         message -> handleMessage(message.sourceNode(), MessageCategory.BULK, message.payload()));
@@ -96,12 +127,6 @@ final class ProtocolLoop {
       sequencer.flushUrgentOutput();
     }
     requestDueSync();
-    // An idle worker's own timer is soon enough for watermarks.
-    if (!schedule.isIdle() || hasShardMessage) {
-      hasShardMessage = false;
-      workerWakeup.run();
-    }
-    thread.getEventLoop().runNonBlockingTasks(0);
   }
 
   private PollIntervals getPollIntervals() {
@@ -128,34 +153,11 @@ final class ProtocolLoop {
     }
   }
 
-  /** Sleeps until the next poll, and meanwhile sends urgent votes and entries. */
-  private void waitForPoll() {
-    while (!parkUntilPoll()) {
-      reportSyncedRecords();
-      if (handleQueuedMessages()) {
-        sequencer.flushUrgentOutput();
-      }
-      thread.getEventLoop().runNonBlockingTasks(0);
-    }
-  }
-
-  /** Returns false if the thread was woken before the poll is due. */
-  private boolean parkUntilPoll() {
-    boolean isUrgent = getPollIntervals().commitMicros() <= MAX_URGENT_INTERVAL_MICROS;
-    wakeableThread = schedule.isIdle() || isUrgent ? Thread.currentThread() : null;
-    LockSupport.parkNanos(schedule.getNextPollNanos() - System.nanoTime());
-    if (schedule.isIdle() && wakeableThread == null) {
-      schedule.recordActivity(System.nanoTime());
-    }
-    wakeableThread = null;
-    return schedule.getNextPollNanos() - System.nanoTime() <= 0;
-  }
-
-  private void wakeForProposal() {
-    Thread parkedThread = wakeableThread;
-    if (parkedThread != null) {
-      wakeableThread = null;
-      LockSupport.unpark(parkedThread);
+  /** Sends the votes and entries that cannot wait for the next poll. */
+  private void sendUrgentOutput() {
+    reportSyncedRecords();
+    if (handleQueuedMessages()) {
+      sequencer.flushUrgentOutput();
     }
   }
 

@@ -33,7 +33,7 @@ final class SystemEnvironment implements SequencerEnvironment {
   private @Nullable WriteAheadLog log;
   private volatile @Nullable ReplicaService predecessor;
   private volatile RemotePredecessor remotePredecessor = RemotePredecessor.NONE;
-  private volatile Runnable sequencerWakeup = () -> {};
+  private volatile Runnable proposalListener = () -> {};
 
   SystemEnvironment(
       PeerTransport transport, RestartRecordFile restartFile, int nodeIndex, int workerCount) {
@@ -55,8 +55,8 @@ final class SystemEnvironment implements SequencerEnvironment {
   }
 
   /** Sets what runs after each proposal is queued. */
-  void setSequencerWakeup(Runnable wakeup) {
-    sequencerWakeup = wakeup;
+  void setProposalListener(Runnable listener) {
+    proposalListener = listener;
   }
 
   void setPredecessor(@Nullable ReplicaService service) {
@@ -143,7 +143,7 @@ final class SystemEnvironment implements SequencerEnvironment {
   public void postToSequencer(SequencerMessage message) {
     sequencerQueue.add(message);
     if (message instanceof SequencerMessage.Propose) {
-      sequencerWakeup.run();
+      proposalListener.run();
     }
   }
 }

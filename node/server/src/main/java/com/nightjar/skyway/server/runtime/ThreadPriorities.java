@@ -20,9 +20,6 @@ public final class ThreadPriorities {
   private static final Pattern BACKGROUND_NAMES =
       Pattern.compile("C2 CompilerThre|G1 Conc#\\d+|rocksdb:low|store");
 
-  /** Longer than the slice of the protocol and API threads, which therefore preempt deciding. */
-  private static final long DECIDING_SLICE_NANOS = 1_000_000;
-
   private static final long SCAN_INTERVAL_SECONDS = 2;
 
   private ThreadPriorities() {}
@@ -44,8 +41,6 @@ public final class ThreadPriorities {
       LinuxScheduler.markBatch(threadId);
     } else if (name.startsWith("GC Thread") || name.equals("VM Thread")) {
       LinuxScheduler.setTimeSlice(threadId, LinuxScheduler.SHORT_SLICE_NANOS);
-    } else if (name.startsWith("partition-")) {
-      LinuxScheduler.setTimeSlice(threadId, DECIDING_SLICE_NANOS);
     }
   }
 

@@ -4,10 +4,11 @@ import com.nightjar.skyway.replica.message.WorkerMessage;
 import com.nightjar.skyway.replica.worker.Worker;
 import com.nightjar.skyway.replica.worker.WorkerInbox;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jctools.queues.MpscArrayQueue;
 
-/** One {@link Worker} and its queues. The sender of a message wakes a thread after its own step. */
-final class WorkerTask implements StepScheduler.Task {
+/** One {@link Worker} and its queues. */
+final class WorkerTask extends CoreTask {
   static final int MAX_QUEUED_REQUEST_COUNT = 16_384;
 
   private static final int MAX_REQUESTS_PER_STEP = 2_048;
@@ -16,26 +17,35 @@ final class WorkerTask implements StepScheduler.Task {
   /** A step takes requests for at most this long. */
   private static final long MAX_INPUT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+  private static final long TIMER_INTERVAL_NANOS =
+      TimeUnit.MICROSECONDS.toNanos(Worker.MAX_FLUSH_INTERVAL_MICROS) * 4 / 5;
+
+  /** The timers then share the wake-ups of an idle protocol's polls. */
+  private static final long TIMER_SLACK_NANOS = PollSchedule.IDLE_INTERVAL_NANOS * 5 / 4;
+
   private final Worker worker;
   private final WorkerInbox inbox;
   private final MpscArrayQueue<WorkerMessage> requests =
       new MpscArrayQueue<>(MAX_QUEUED_REQUEST_COUNT);
 
   private final BulkInbox snapshotInbox = new BulkInbox();
-  private final StepListener listener;
-  private volatile boolean hasDeferredWork;
+  private final LongSupplier maxWaitNanos;
+  private final Runnable onStepEnd;
+  private boolean hasDeferredWork;
 
-  /** What follows the phases of a step, within that step. */
-  interface StepListener {
-    void onVerdictsSent();
-
-    void onStepEnd(WorkerTask task);
-  }
-
-  WorkerTask(Worker worker, WorkerInbox inbox, StepListener listener) {
+  /** {@code onStepEnd} runs within each step. See {@link NextStep} for {@code maxWaitNanos}. */
+  WorkerTask(
+      String name,
+      Worker worker,
+      WorkerInbox inbox,
+      FailureLatch failure,
+      LongSupplier maxWaitNanos,
+      Runnable onStepEnd) {
+    super(name, failure);
     this.worker = worker;
     this.inbox = inbox;
-    this.listener = listener;
+    this.maxWaitNanos = maxWaitNanos;
+    this.onStepEnd = onStepEnd;
   }
 
   /** Queues a client's request, or returns false if the queue is full. Any thread may call it. */
@@ -57,20 +67,22 @@ final class WorkerTask implements StepScheduler.Task {
   }
 
   @Override
-  public boolean runStep() {
-
+  NextStep runCoreStep() {
+    long timerNanos = System.nanoTime() + TIMER_INTERVAL_NANOS;
     inbox.deliverMessages(worker::handleMessage);
     processRequests();
     boolean hasAnswered = worker.decidePlans();
-    if (hasAnswered) {
-      listener.onVerdictsSent();
-    }
     worker.flushOutput();
     inbox.setBacklogFull(worker.isBacklogFull());
     snapshotInbox.deliverMessages(BATCH_BYTES_PER_STEP, this::receiveBatch);
     hasDeferredWork = worker.hasDeferredWork();
-    listener.onStepEnd(this);
-    return hasAnswered;
+    onStepEnd.run();
+    return new NextStep(
+        hasAnswered ? Priority.ANSWERING : Priority.NORMAL,
+        /* isLimited= */ false,
+        maxWaitNanos.getAsLong(),
+        timerNanos,
+        timerNanos + TIMER_SLACK_NANOS);
   }
 
   private void receiveBatch(BulkInbox.Message message) {

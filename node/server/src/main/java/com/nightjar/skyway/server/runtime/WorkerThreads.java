@@ -12,90 +12,86 @@ import com.nightjar.skyway.replica.message.WorkerMessage;
 import com.nightjar.skyway.replica.status.PartitionProgress;
 import com.nightjar.skyway.replica.status.StatusRegistry;
 import com.nightjar.skyway.replica.worker.Worker;
+import com.nightjar.skyway.server.scheduling.ScheduledEventLoop;
+import com.nightjar.skyway.server.scheduling.StepScheduler;
+import com.nightjar.skyway.server.scheduling.StepTask;
+import com.nightjar.skyway.server.scheduling.TaskGroup;
+import io.netty.channel.EventLoop;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** The threads of a node's workers, and the inputs that reach them from outside the replica. */
-final class WorkerThreads implements WorkerTask.StepListener {
+/** The tasks of a node's workers, and the inputs that reach them from outside the replica. */
+final class WorkerThreads {
   private static final long STATUS_INTERVAL_MICROS = 50_000;
-
-  /** The thread's stall detector needs a step this often. */
-  private static final long MAX_SOCKET_WAIT_NANOS = 500_000_000;
 
   private final StatusRegistry registry;
   private final WorkerSelector selector;
   private final List<WorkerTask> tasks = new ArrayList<>();
   private final Worker networkWorker;
   private final WorkerTask networkTask;
-  private final CoreThread networkThread;
-  private final StepScheduler decidingScheduler;
-
-  /** The read worker waits for the disk, so it shares no thread. */
-  private final StepScheduler readScheduler;
-
-  private final List<CoreThread> threads = new ArrayList<>();
+  private final ScheduledEventLoop networkLoop;
+  private final StepScheduler scheduler;
+  private final TaskGroup decidingGroup = new TaskGroup();
   private final IntervalTimer statusTimer = new IntervalTimer(STATUS_INTERVAL_MICROS);
 
+  private volatile boolean isStarted;
   private volatile NodeStatus status;
   private volatile String stallDescription = "";
-  private volatile Runnable apiWakeup = () -> {};
 
-  WorkerThreads(ReplicaConfig config, LoadedReplica replica, FailureLatch failure) {
+  WorkerThreads(
+      ReplicaConfig config, LoadedReplica replica, FailureLatch failure, StepScheduler scheduler) {
+    this.scheduler = scheduler;
     registry = replica.registry();
     selector = new WorkerSelector(config);
     status = registry.createNodeStatus();
     for (int index = 0; index < replica.workers().size(); index++) {
       tasks.add(
           new WorkerTask(
-              replica.workers().get(index), replica.environment().getWorkerInbox(index), this));
+              index == registry.getLayout().getReadWorker() ? "reader" : "partition-" + index,
+              replica.workers().get(index),
+              replica.environment().getWorkerInbox(index),
+              failure,
+              this::getMaxWaitNanos,
+              index == WorkerLayout.NETWORK_WORKER ? this::publishDueStatus : () -> {}));
     }
     networkTask = tasks.get(WorkerLayout.NETWORK_WORKER);
-    int readWorker = registry.getLayout().getReadWorker();
-    decidingScheduler =
-        new StepScheduler(
-            tasks.subList(0, readWorker),
-            IntStream.range(0, readWorker).mapToObj(index -> "partition-" + index).toList(),
-            this::getMaxWaitNanos,
-            failure);
-    readScheduler =
-        new StepScheduler(List.of(tasks.get(readWorker)), List.of("reader"), () -> 0, failure);
-    threads.addAll(decidingScheduler.listThreads());
-    threads.addAll(readScheduler.listThreads());
     networkWorker = replica.workers().get(WorkerLayout.NETWORK_WORKER);
-    if (readWorker == 1) {
-      // Its messages would wait for this thread anyway, and so they need no second wake-up.
-      networkThread = threads.getFirst();
-    } else {
-      networkThread = new CoreThread("worker-network", failure, this::pollSockets);
-      threads.add(networkThread);
-    }
+    // A chain of votes across shards would wait for a poll at each of its links.
+    networkLoop =
+        new ScheduledEventLoop(scheduler, StepTask.Priority.NORMAL, () -> 0, this::getMaxWaitNanos);
   }
 
   List<StallDetector> createStallDetectors() {
-    return threads.stream().map(CoreThread::createStallDetector).toList();
+    return Stream.concat(
+            tasks.stream().map(CoreTask::createStallDetector),
+            Stream.of(
+                CoreTask.createStallDetector(
+                    "worker-network", networkLoop::getStepCount, networkTask::isRunning)))
+        .toList();
   }
 
-  void startThreads() {
-    threads.forEach(CoreThread::startThread);
+  void startTasks() {
+    networkLoop.startLoop(new TaskGroup());
+    for (WorkerTask task : tasks) {
+      task.startTask(scheduler, task.equals(tasks.getLast()) ? new TaskGroup() : decidingGroup);
+    }
+    isStarted = true;
   }
 
-  void stopThreads() throws InterruptedException {
-    for (CoreThread thread : threads.reversed()) {
-      thread.stopThread();
+  void stopTasks() throws InterruptedException {
+    tasks.forEach(CoreTask::requestStop);
+    tasks.forEach(CoreTask::stopTask);
+    if (isStarted) {
+      networkLoop.shutdownGracefully().await();
     }
   }
 
-  /** Returns the thread of the connections between shards. */
-  CoreThread getNetworkThread() {
-    return networkThread;
-  }
-
-  /** Sets what runs after a batch of verdicts. */
-  void setApiWakeup(Runnable wakeup) {
-    apiWakeup = wakeup;
+  /** Returns the event loop of the connections between shards. */
+  EventLoop getNetworkLoop() {
+    return networkLoop;
   }
 
   BulkInbox getSnapshotInbox() {
@@ -138,7 +134,7 @@ final class WorkerThreads implements WorkerTask.StepListener {
     return new NodeLoad(
         registry.getQueueDelayMicros(),
         registry.getGroupDelayMicros(),
-        Math.max(apiLoad.utilization(), decidingScheduler.measureUtilization()),
+        Math.max(apiLoad.utilization(), scheduler.measureUtilization(decidingGroup)),
         registry.getLinkBacklogMicros());
   }
 
@@ -152,33 +148,20 @@ final class WorkerThreads implements WorkerTask.StepListener {
 
   /** Wakes threads for the queued work. */
   void wakeIfNeeded() {
-    decidingScheduler.wakeIfNeeded();
-    readScheduler.wakeIfNeeded();
+    scheduler.wakeIfNeeded();
   }
 
-  /** Runs on the network thread. */
+  /** Runs in the network loop. */
   void handleMessage(int sourceNode, MessageCategory category, ByteBuffer payload) {
     byte[] batch = new byte[payload.remaining()];
     payload.get(batch);
-    networkThread.runGuarded(() -> networkWorker.receiveBatch(sourceNode, batch));
-    wakeIfNeeded();
+    networkTask.runGuarded(() -> networkWorker.receiveBatch(sourceNode, batch));
   }
 
-  private void pollSockets() {
-    networkThread.getEventLoop().run(MAX_SOCKET_WAIT_NANOS);
-  }
-
-  @Override
-  public void onVerdictsSent() {
-    apiWakeup.run();
-  }
-
-  @Override
-  public void onStepEnd(WorkerTask task) {
-    if (task.equals(networkTask) && statusTimer.pollExpiry(registry.getMonotonicMicros())) {
+  private void publishDueStatus() {
+    if (statusTimer.pollExpiry(registry.getMonotonicMicros())) {
       status = registry.createNodeStatus();
     }
-    (task.equals(tasks.getLast()) ? decidingScheduler : readScheduler).wakeIfNeeded();
   }
 
   /**
@@ -187,7 +170,7 @@ final class WorkerThreads implements WorkerTask.StepListener {
   private long getMaxWaitNanos() {
     return TimeUnit.MICROSECONDS.toNanos(
             registry.getReport().replication().pollIntervals().commitMicros())
-        * 2
-        / 3;
+        * 3
+        / 2;
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -19,15 +20,16 @@ class ThreadUsageTest {
   void countsWaitsOfServingThreadsUnlessTheyCauseThem(
       long runningNanos, long waitingNanos, double expectedCores, double expectedBusiestCores)
       throws IOException {
-    writeThread(1, "protocol", 5000, 7000);
-    ThreadUsage earlier = ThreadUsage.readUsage(taskDirectory, 0);
-    writeThread(1, "protocol", 5000 + runningNanos, 7000 + waitingNanos);
-    writeThread(2, "partition-0", runningNanos, waitingNanos);
+    writeThread(1, "step-1", 5000, 7000);
+    ThreadUsage earlier = ThreadUsage.readUsage(taskDirectory, 0, Map.of(1, 5000L));
+    writeThread(1, "step-1", 5000 + runningNanos, 7000 + waitingNanos);
+    writeThread(2, "step-0", runningNanos, waitingNanos);
     writeThread(3, "C2 CompilerThre", 500, 500);
     Files.createDirectory(taskDirectory.resolve("4"));
 
     ThreadUsage.Demand demand =
-        ThreadUsage.readUsage(taskDirectory, 1000).computeDemand(earlier, 2);
+        ThreadUsage.readUsage(taskDirectory, 1000, Map.of(1, 5000 + runningNanos, 2, runningNanos))
+            .computeDemand(earlier, 2);
 
     assertThat(demand.totalCores()).isCloseTo(expectedCores, within(1e-9));
     assertThat(demand.busiestThreadCores()).isCloseTo(expectedBusiestCores, within(1e-9));

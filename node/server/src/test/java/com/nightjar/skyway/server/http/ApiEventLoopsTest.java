@@ -3,6 +3,8 @@ package com.nightjar.skyway.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.server.grpc.GrpcServer;
+import com.nightjar.skyway.server.scheduling.ScheduledEventLoop;
+import com.nightjar.skyway.server.scheduling.StepScheduler;
 import com.nightjar.skyway.server.service.ApiServices;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
@@ -17,6 +19,7 @@ import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -24,23 +27,26 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 final class ApiEventLoopsTest {
   private static final int LOOP_COUNT = 4;
-  private final Set<Thread> readingThreads = ConcurrentHashMap.newKeySet();
+  private final StepScheduler scheduler =
+      new StepScheduler(Thread.currentThread().getThreadGroup());
+
+  @AfterEach
+  void stopThreads() throws InterruptedException {
+    scheduler.stopThreads();
+  }
 
   @ChannelHandler.Sharable
-  private final class EchoHandler extends ChannelInboundHandlerAdapter {
+  private static final class EchoHandler extends ChannelInboundHandlerAdapter {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-      readingThreads.add(Thread.currentThread());
       context
           .executor()
           .execute(() -> {
@@ -51,8 +57,8 @@ final class ApiEventLoopsTest {
 
   @Test
   @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-  void busyLoopsMoveBetweenThreadsAndStopWhileTheyShareOne() throws Exception {
-    ApiEventLoops loops = new ApiEventLoops(LOOP_COUNT, 0, () -> {});
+  void servesConnectionsWhileBusyOrIdleAndStopsWhileBusy() throws Exception {
+    ApiEventLoops loops = new ApiEventLoops(LOOP_COUNT, 0, scheduler);
     Channel server =
         new ServerBootstrap()
             .group(loops)
@@ -69,10 +75,13 @@ final class ApiEventLoopsTest {
               ((InetSocketAddress) server.localAddress()).getPort()));
     }
 
-    for (int threadCount : List.of(1, 4, 2, 1, 2, 4, 1)) {
-      loops.setSchedule(threadCount, 200_000);
-      for (int value = 0; value == 0 || readingThreads.size() != threadCount; value++) {
-        exchangeByte(sockets, value & 0xff);
+    for (int maxRunningCount : List.of(1, 4, 2, 1, 2, 4, 1)) {
+      while (!loops.listLoops().stream().allMatch(ScheduledEventLoop::isIdle)) {
+        Thread.sleep(1);
+      }
+      loops.setSchedule(maxRunningCount, 200_000);
+      for (int value = 0; value < 256; value++) {
+        exchangeByte(sockets, value);
       }
     }
 
@@ -84,15 +93,13 @@ final class ApiEventLoopsTest {
   }
 
   @Test
-  void stopsIfShutdownBeginsJustBeforeLoopBlocks() throws Exception {
-    AtomicReference<Runnable> pollEndAction = new AtomicReference<>();
-    ApiEventLoops loops = new ApiEventLoops(1, 0, () -> pollEndAction.get().run());
-    pollEndAction.set(() -> {
-      var _ = loops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
-    });
-    // Like a connection's idle timeout, this task sets how long the selector blocks.
-    var _ = loops.schedule(() -> {}, 1, TimeUnit.HOURS);
+  void stopsAlthoughATaskIsScheduled() throws Exception {
+    ApiEventLoops loops = new ApiEventLoops(1, 0, scheduler);
+    // Like a connection's idle timeout.
+    Future<?> timeout = loops.schedule(() -> {}, 1, TimeUnit.HOURS);
+    loops.schedule(() -> loops.shutdownGracefully(), 1, TimeUnit.MILLISECONDS).sync();
     assertThat(loops.terminationFuture().await(30, TimeUnit.SECONDS)).isTrue();
+    assertThat(timeout.isCancelled()).isTrue();
   }
 
   @Test
@@ -103,7 +110,7 @@ final class ApiEventLoopsTest {
       server.drainConnections();
       int port = server.getNode().grpcPort();
       ApiServices services = server.createServices();
-      ApiEventLoops loops = new ApiEventLoops(LOOP_COUNT, port, new ConnectionLimit(4), () -> {});
+      ApiEventLoops loops = new ApiEventLoops(LOOP_COUNT, port, new ConnectionLimit(4), scheduler);
       List<Socket> sockets = new ArrayList<>();
       try (var _ =
           new GrpcServer(
@@ -112,7 +119,7 @@ final class ApiEventLoopsTest {
           sockets.add(new Socket(TestServer.HOST, port));
           assertAccepted(sockets.getLast());
         }
-        for (ApiEventLoop loop : List.of(loops.getLoops()).subList(1, LOOP_COUNT)) {
+        for (ScheduledEventLoop loop : loops.listLoops().subList(1, LOOP_COUNT)) {
           var _ =
               loop.submit(() -> {
                 Thread.sleep(500);
@@ -133,25 +140,6 @@ final class ApiEventLoopsTest {
     }
   }
 
-  @Test
-  void threadCountRisesAtOnceAndFallsSlowly() {
-    ThreadCountController controller = new ThreadCountController(LOOP_COUNT, 2 * LOOP_COUNT);
-    List<Integer> counts = new ArrayList<>();
-    for (int index = 0; index < 2 * ThreadCountController.DECREASE_SAMPLE_COUNT; index++) {
-      counts.add(controller.updateThreadCount(0.1, 0, false));
-    }
-    assertThat(counts).startsWith(4, 4).contains(2).endsWith(2, 1);
-    assertThat(controller.updateThreadCount(1, 0, false)).isEqualTo(LOOP_COUNT);
-  }
-
-  @Test
-  void usesOverHalfOfTheProcessorsOnlyWhileShedding() {
-    ThreadCountController controller = new ThreadCountController(LOOP_COUNT, LOOP_COUNT);
-    assertThat(controller.updateThreadCount(1, 0, false)).isEqualTo(LOOP_COUNT / 2);
-    assertThat(controller.updateThreadCount(1, 0, true)).isEqualTo(LOOP_COUNT);
-    assertThat(controller.updateThreadCount(0.5, 0, false)).isEqualTo(LOOP_COUNT / 2);
-  }
-
   /** With a sleep after each read, the input would take 256 s. */
   @Test
   void readsUnreadInputWithoutWaitingForThePollInterval() throws Exception {
@@ -159,7 +147,7 @@ final class ApiEventLoopsTest {
     int readCount = 256;
     CountDownLatch remainingReads = new CountDownLatch(readCount);
     InputBacklogMeter meter = new InputBacklogMeter();
-    ApiEventLoops loops = new ApiEventLoops(1, 0, () -> {});
+    ApiEventLoops loops = new ApiEventLoops(1, 0, scheduler);
     loops.setSchedule(1, TimeUnit.SECONDS.toNanos(1));
     Channel server =
         new ServerBootstrap()
@@ -173,7 +161,8 @@ final class ApiEventLoopsTest {
                   protected void initChannel(Channel channel) {
                     channel
                         .pipeline()
-                        .addLast(meter.createHandler(loops.getLoops()[0]::reportUnreadInput))
+                        .addLast(
+                            meter.createHandler(loops.listLoops().getFirst()::reportUnreadInput))
                         .addLast(
                             new SimpleChannelInboundHandler<ByteBuf>() {
                               @Override
@@ -214,8 +203,7 @@ final class ApiEventLoopsTest {
     assertThat(socket.getInputStream().read()).isNotNegative();
   }
 
-  private void exchangeByte(List<Socket> sockets, int value) throws IOException {
-    readingThreads.clear();
+  private static void exchangeByte(List<Socket> sockets, int value) throws IOException {
     for (Socket socket : sockets) {
       socket.getOutputStream().write(value);
     }

@@ -22,6 +22,7 @@ import com.nightjar.skyway.server.cluster.Lineage;
 import com.nightjar.skyway.server.cluster.SecurityFiles;
 import com.nightjar.skyway.server.cluster.TokenKeys;
 import com.nightjar.skyway.server.configuration.ApiConfig;
+import com.nightjar.skyway.server.scheduling.StepScheduler;
 import com.nightjar.skyway.server.security.ApiSecurity;
 import com.nightjar.skyway.server.security.Scope;
 import com.nightjar.skyway.server.security.TokenSigner;
@@ -60,6 +61,8 @@ public final class TestServer implements AutoCloseable {
   private final SecurityFiles files;
   private final Topology.Node node;
   private final ApiConfig config;
+  private final StepScheduler scheduler =
+      new StepScheduler(Thread.currentThread().getThreadGroup());
   private final ApiServer server;
 
   private TestServer(SecurityFiles files, Duration idleTimeout) throws IOException {
@@ -95,6 +98,7 @@ public final class TestServer implements AutoCloseable {
         ApiServer.start(
             config,
             replica,
+            scheduler,
             new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
             NOPLogger.NOP_LOGGER);
   }
@@ -217,5 +221,10 @@ public final class TestServer implements AutoCloseable {
   public void close() {
     server.close();
     replica.close();
+    try {
+      scheduler.stopThreads();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
   }
 }

@@ -224,7 +224,14 @@ final class CellRuleCheck {
    */
   private boolean checkCandidates(
       List<CandidateArea> areas, int maxCellCount, boolean stopsAtBlocker) {
-    List<Candidates> candidates = listCandidates(areas);
+    // One cell needs only the candidates of the first slot.
+    long lastSlot = Long.MAX_VALUE;
+    long maxSlot = Long.MIN_VALUE;
+    for (int index = 0; maxCellCount == 1 && index < areas.size(); index++) {
+      lastSlot = Math.min(lastSlot, areas.get(index).area().getStartSlot());
+      maxSlot = Math.max(maxSlot, areas.get(index).area().getEndSlot() - 1);
+    }
+    List<Candidates> candidates = listCandidates(areas, lastSlot);
     int cellCount = 0;
     for (int start = 0, end = 0; start < candidates.size(); start = end) {
       Candidates first = candidates.get(start);
@@ -252,7 +259,7 @@ final class CellRuleCheck {
         checkCell(candidates.subList(start, end), Long.lowestOneBit(cellMask), constraints);
       }
     }
-    return false;
+    return maxSlot > lastSlot;
   }
 
   /** May end the slice before the lowest cell of {@code cellMask}, and returns whether it did. */
@@ -262,15 +269,18 @@ final class CellRuleCheck {
             rule, location.slot(), resources.tiles.getCell(location.tile(), cellMask));
   }
 
-  private List<Candidates> listCandidates(List<CandidateArea> areas) {
+  /** Returns the candidates up to {@code lastSlot}, inclusive. */
+  private List<Candidates> listCandidates(List<CandidateArea> areas, long lastSlot) {
     List<Candidates> candidates = new ArrayList<>();
     for (CandidateArea entry : areas) {
       Area area = entry.area();
       for (int index = 0; index < area.getLaneCount(); index++) {
-        int layer = rule == Rule.NOISE ? 0 : area.getLayer(index);
-        candidates.add(
-            new Candidates(
-                area.getSlot(index), area.getTile(), layer, area.getMask(index), entry.ownLoad()));
+        long slot = area.getSlot(index);
+        if (slot <= lastSlot) {
+          int layer = rule == Rule.NOISE ? 0 : area.getLayer(index);
+          candidates.add(
+              new Candidates(slot, area.getTile(), layer, area.getMask(index), entry.ownLoad()));
+        }
       }
     }
     Collections.sort(candidates);

@@ -108,7 +108,7 @@ final class ResourceCheck {
         }
       }
     }
-    CellDemand certainLimits = addCertainTerms(airspace);
+    CellDemand certainLimits = addTerms(airspace, true);
 
     boolean isScanComplete = rule == Rule.FREEZE || addLoads(resource, certainLimits);
     evaluation.addCost(terms.size());
@@ -116,10 +116,7 @@ final class ResourceCheck {
       mergeTerms();
     }
     CellDemand base = own.addDemand(airspace);
-    CellDemand worst = base;
-    for (Term term : terms) {
-      worst = worst.addDemand(term.demand());
-    }
+    CellDemand worst = addTerms(base, false);
 
     boolean isOrdered =
         blocker != null && certificates.getPolicy(rule) == RuleCertificates.Policy.ORDER;
@@ -132,7 +129,7 @@ final class ResourceCheck {
       evaluation.reportFailure(() -> createConflict(resource, base.findCore(terms, Term::demand)));
     } else {
       evaluation.reportBlocker(blocker);
-      if (addCertainTerms(base).isViolated()) {
+      if (addTerms(base, true).isViolated()) {
         evaluation.reportInadmissible();
       }
       evaluation.reportBlockedResource(rule, resource, ownLoad);
@@ -158,12 +155,15 @@ final class ResourceCheck {
     EntryCursor entry = resources.reservations.openCursor(filter);
     long worstLoad = 0;
     int previousHandle = PlanTable.NO_HANDLE;
-
+    CellDemand demand = CellDemand.NONE;
     boolean isScanComplete = true;
     while (isScanComplete && entry.advanceEntry() && !evaluation.view.isAbove(entry.getHandle())) {
       int handle = entry.getHandle();
       long load = rule == Rule.CAPACITY ? entry.getUnits() : entry.getEnergy();
-      CellDemand demand = CellDemand.ofLoad(load, entry.isExemptFromClosures());
+      // Most plans have equal demands, and share the object.
+      if (load != demand.load() || entry.isExemptFromClosures() == demand.needsOpen()) {
+        demand = CellDemand.ofLoad(load, entry.isExemptFromClosures());
+      }
       if (load > 0 && handle != previousHandle && addTerm(handle, demand)) {
         worstLoad += load;
         isScanComplete =
@@ -210,12 +210,14 @@ final class ResourceCheck {
     terms.subList(count, terms.size()).clear();
   }
 
-  private CellDemand addCertainTerms(CellDemand base) {
-    CellDemand sum = base;
-    for (Term term : terms) {
-      sum = term.isCertain() ? sum.addDemand(term.demand()) : sum;
+  private CellDemand addTerms(CellDemand base, boolean isCertainOnly) {
+    CellDemand.Sum sum = new CellDemand.Sum(base);
+    for (int index = 0; index < terms.size(); index++) {
+      if (terms.get(index).isCertain() || !isCertainOnly) {
+        sum.addDemand(terms.get(index).demand());
+      }
     }
-    return sum;
+    return sum.toDemand();
   }
 
   private Conflict createConflict(Resource resource, List<Term> coreTerms) {

@@ -16,6 +16,33 @@ public record CellDemand(long load, long limit, boolean needsOpen, boolean isClo
   public static final CellDemand NONE = new CellDemand(0, Footprint.NO_LIMIT, false, false);
   public static final CellDemand CLOSURE = new CellDemand(0, Footprint.NO_LIMIT, false, true);
 
+  /** Adds up demands in a loop, where each {@link #addDemand} would allocate its result. */
+  public static final class Sum {
+    private long load;
+    private long limit;
+    private boolean needsOpen;
+    private boolean isClosed;
+
+    public Sum(CellDemand first) {
+      setDemand(first);
+    }
+
+    public void addDemand(CellDemand demand) {
+      setDemand(toDemand().addDemand(demand));
+    }
+
+    public CellDemand toDemand() {
+      return new CellDemand(load, limit, needsOpen, isClosed);
+    }
+
+    private void setDemand(CellDemand demand) {
+      load = demand.load;
+      limit = demand.limit;
+      needsOpen = demand.needsOpen;
+      isClosed = demand.isClosed;
+    }
+  }
+
   public static CellDemand ofLoad(long load, boolean isExemptFromClosures) {
     return new CellDemand(load, Footprint.NO_LIMIT, load > 0 && !isExemptFromClosures, false);
   }
@@ -66,16 +93,30 @@ public record CellDemand(long load, long limit, boolean needsOpen, boolean isClo
    * It deletes, in their order, each member without which the rule still fails.
    */
   public <T> List<T> findCore(List<T> members, Function<T, CellDemand> getDemand) {
-    CellDemand[] suffixes = new CellDemand[members.size() + 1];
-    suffixes[members.size()] = NONE;
-    for (int index = members.size() - 1; index > 0; index--) {
-      suffixes[index] = suffixes[index + 1].addDemand(getDemand.apply(members.get(index)));
+    // The demand of the members after an index, without an object for each.
+    long[] laterLimits = new long[members.size()];
+    long laterLoad = 0;
+    long minLimit = Footprint.NO_LIMIT;
+    int lastOpenIndex = -1;
+    int lastClosedIndex = -1;
+    for (int index = members.size() - 1; index >= 0; index--) {
+      CellDemand demand = getDemand.apply(members.get(index));
+      laterLimits[index] = minLimit;
+      minLimit = Math.min(minLimit, demand.limit);
+      laterLoad += demand.load;
+      lastOpenIndex = Math.max(lastOpenIndex, demand.needsOpen ? index : -1);
+      lastClosedIndex = Math.max(lastClosedIndex, demand.isClosed ? index : -1);
     }
     List<T> core = new ArrayList<>(members.size());
-    CellDemand kept = this;
+    Sum kept = new Sum(this);
     for (int index = 0; index < members.size(); index++) {
-      if (!kept.addDemand(suffixes[index + 1]).isViolated()) {
-        kept = kept.addDemand(getDemand.apply(members.get(index)));
+      CellDemand demand = getDemand.apply(members.get(index));
+      laterLoad -= demand.load;
+      CellDemand later =
+          new CellDemand(
+              laterLoad, laterLimits[index], lastOpenIndex > index, lastClosedIndex > index);
+      if (!kept.toDemand().addDemand(later).isViolated()) {
+        kept.addDemand(demand);
         core.add(members.get(index));
       }
     }

@@ -69,24 +69,22 @@ final class LoadGuard {
    * @return the result of {@link #estimateCost}
    */
   long checkArea(TrackedAttempt attempt, TileFootprint footprint, Area area, long maxUnits) {
+    boolean isMarked = (resources.reservations.getLastConstrainedMask() & area.getUnionMask()) != 0;
+    long safeUnits = isMarked ? TileTable.NO_SAFE_UNITS : resources.tileTable.getSafeUnits(area);
     if (Tiles.isCorridorTile(area.getTile())) {
-      if ((attempt.candidateRuleMask & getRuleBit(Rule.CORRIDOR)) == 0
+      if (safeUnits == TileTable.NO_SAFE_UNITS
+          && (attempt.candidateRuleMask & getRuleBit(Rule.CORRIDOR)) == 0
           && resources.tileTable.getClauses().hasClause(area)) {
         attempt.candidateRuleMask |= getRuleBit(Rule.CORRIDOR);
       }
       return 0;
     }
-    boolean isMarked = (resources.reservations.getLastConstrainedMask() & area.getUnionMask()) != 0;
-    long safeUnits =
-        isCapacityOrdered || isMarked
-            ? TileTable.NO_SAFE_UNITS
-            : resources.tileTable.getSafeUnits(area);
     position = attempt.position;
-    if (safeUnits != TileTable.NO_SAFE_UNITS && !isTableExact(area)) {
-      safeUnits = getMinCapacity(area);
-    }
-    if (safeUnits == TileTable.NO_SAFE_UNITS) {
+    if (safeUnits == TileTable.NO_SAFE_UNITS || isCapacityOrdered) {
       return checkRules(attempt, footprint, area, maxUnits);
+    }
+    if (!isTableExact(area)) {
+      safeUnits = getMinCapacity(area);
     }
     if (maxUnits > safeUnits) {
       checkCapacities(attempt, area, maxUnits, safeUnits);
@@ -101,12 +99,24 @@ final class LoadGuard {
     return (long) area.getLaneCount() * constraints.size();
   }
 
-  /** Checks an area without constraints, and reads its tile only above {@code safeUnits}. */
+  /** Checks an area without constraints, whose bound {@code maxUnits} exceeds {@code safeUnits}. */
   private void checkCapacities(TrackedAttempt attempt, Area area, long maxUnits, long safeUnits) {
-    LoadCounters counters = resources.reservations.readCounters(area);
+    CapacityTable table = resources.tileTable.getCapacities();
+    long descriptor = table.findDescriptor(area.getTile());
+    int hub = CapacityTable.getHub(descriptor);
+    boolean isTableExact = isTableExact(area);
+    if (isTableExact && resources.reservations.findLastLaneBound(area, hub) <= safeUnits) {
+      attempt.worstCaseUnits = Math.max(attempt.worstCaseUnits, maxUnits);
+      return;
+    }
+    LoadCounters counters = resources.reservations.readLastCounters(area, hub);
     clearCandidates();
     peakUnits = resources.reservations.isLastBoundExact() ? maxUnits : counters.findMaximum(area);
-    if (peakUnits > safeUnits) {
+    // Only in a tile with a hub does a load above safeUnits usually fit.
+    if (peakUnits > safeUnits
+        && (!isTableExact
+            || hub == CapacityTable.NO_HUB
+            || counters.hasOverload(area, table, CapacityTable.getOffset(descriptor)))) {
       addCapacityCandidates(counters, area, List.of(), 0);
     }
     recordCapacityResult(attempt, area);

@@ -45,7 +45,9 @@ final class ResourceIndex {
   /** Adds one of the {@code constraintCount} tile constraints of a plan. */
   void addConstraint(TileConstraint constraint, int constraintCount) {
     boolean isMarked =
-        constraintCount <= MAX_MARKED_CONSTRAINT_COUNT && reservations.markConstraint(constraint);
+        constraintCount <= MAX_MARKED_CONSTRAINT_COUNT
+            && !tileTable.isRestricted(constraint)
+            && reservations.markConstraint(constraint);
     tileTable.addConstraint(constraint, isMarked);
     plans.setFlag(constraint.handle(), PlanTable.Flag.HAS_CONSTRAINT);
   }

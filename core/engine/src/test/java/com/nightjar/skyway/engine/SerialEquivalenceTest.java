@@ -53,6 +53,12 @@ class SerialEquivalenceTest {
     checkSchedule(new RandomHistory(seed, 1000), shardCount, ClassCertificates.STANDARD, seed);
   }
 
+  /** Changes of the capacities outdate the hubs for which buckets were recounted. */
+  @Property(tries = 40, seed = SEED, shrinking = ShrinkingMode.OFF)
+  void givesSerialVerdictsWithLargeBucketsAcrossConfigurationChanges(@ForAll long seed) {
+    checkSchedule(new RandomHistory(seed, 600, false, true), 1, ClassCertificates.STANDARD, seed);
+  }
+
   @Property(tries = 120, seed = SEED, shrinking = ShrinkingMode.OFF)
   void givesSerialVerdictsOnLargeNetworks(
       @ForAll long seed, @ForAll @IntRange(min = 1, max = 3) int shardCount) {

@@ -62,7 +62,7 @@ final class BucketCompactor {
       return wordCount;
     }
     runIndex = 0;
-    if (buckets.isEmpty(rows, row) && rows[row + Buckets.CONSTRAINED_MASK] == 0) {
+    if (buckets.isEmpty(rows, row) && Buckets.getConstrainedMask(rows, row) == 0) {
       // Another row may move into the slot.
       buckets.freeBucket(rows, row);
       table.removeRow(table.getKey(row));

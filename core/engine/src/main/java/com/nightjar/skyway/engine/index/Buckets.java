@@ -2,38 +2,36 @@ package com.nightjar.skyway.engine.index;
 
 import java.util.Arrays;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The operations on a bucket, which is the words from {@code row} on in the array {@code rows}.
  *
  * <p>Its first word is the <em>open run</em>, to which {@link Entries} are appended. A small bucket
- * has only that run, which moves when it grows, and then its {@link LaneSums}. A large bucket has
+ * has only that run, which moves when it grows, and then its {@link LaneBounds}. A large bucket has
  * the sign bit in that word. It keeps exact counters, so that the guard does not scan it, and seals
  * a full run instead of moving it. No entry spans two runs.
  *
  * <p>The entry of a removed plan may stay, and count, until a scan meets it.
  */
 final class Buckets {
-  /** A superset of the resources under a short constraint. */
-  static final int CONSTRAINED_MASK = 1 + LaneSums.WORD_COUNT;
+  /** Its resource mask is a superset of the resources under a short constraint. */
+  private static final int CONSTRAINED_MASK = 1 + LaneBounds.WORD_COUNT;
 
   static final int ROW_SIZE = CONSTRAINED_MASK + 1;
   static final int MAX_RUN_SIZE = 256;
 
   /**
-   * A small bucket's limit, about half the size of the narrowest counters. Entries with more units
-   * need wider ones, so they raise it.
+   * A small bucket's limit, about the size of the narrowest counters. Entries with more units need
+   * wider ones, so they raise it.
    */
-  private static final int BASE_SMALL_SIZE = 96;
+  private static final int BASE_SMALL_SIZE = 192;
 
-  /**
-   * From this size of the arena on, that limit is doubled, and a full run is purged before it is
-   * sealed. That saves a fifth of the memory for 7% more time. See journal/index-size.md.
-   */
-  private static final long LARGE_ARENA_BYTES = 384 << 20;
+  /** A shorter run is scanned for one area only, which costs less than a recount saves. */
+  private static final int MIN_RECOUNTED_SIZE = 48;
 
   private static final long LARGE_FLAG = Long.MIN_VALUE;
-  private static final int LANE_SUMS = 1;
+  private static final int LANE_BOUNDS = 1;
 
   // The other words of a large bucket.
   /** A run whose size is the scale of the counters. */
@@ -63,6 +61,7 @@ final class Buckets {
   private final IntPredicate isRemoved;
   private final LoadCounters counters = new LoadCounters();
 
+  private final BucketRecounter recounter = new BucketRecounter();
   private final RunDirectories directories;
 
   // By the index of an entry in the run that is being purged.
@@ -80,37 +79,74 @@ final class Buckets {
   }
 
   static boolean mayHaveEntry(long[] rows, int row, long lanes) {
-    return isLarge(rows, row) || LaneSums.findMaximum(rows, row + LANE_SUMS, lanes) > 0;
+    return isLarge(rows, row) || LaneBounds.findMaximum(rows, row + LANE_BOUNDS, lanes) > 0;
+  }
+
+  static long getConstrainedMask(long[] rows, int row) {
+    return Boxes.getMask(rows[row + CONSTRAINED_MASK]);
+  }
+
+  static void markConstraint(long[] rows, int row, long mask) {
+    rows[row + CONSTRAINED_MASK] |= mask;
+  }
+
+  /**
+   * Returns the highest of the {@link LaneBounds} if they are for {@code hub}, or else unbounded.
+   */
+  static long findLaneBound(long[] rows, int row, long lanes, int hub) {
+    return !isLarge(rows, row) && LaneBounds.getHub(rows, row + LANE_BOUNDS) == hub
+        ? LaneBounds.findMaximum(rows, row + LANE_BOUNDS, lanes)
+        : LaneBounds.UNBOUNDED;
+  }
+
+  /** Lowers the bounds of a small bucket and returns its counters, unless a scan costs less. */
+  @Nullable LoadCounters recountBucket(long[] rows, int row, int hub) {
+    long run = rows[row];
+    int offset = WordArena.getOffset(Runs.getAddress(run));
+    return Runs.getSize(run) < MIN_RECOUNTED_SIZE
+        ? null
+        : recounter.recountEntries(
+            arena.getChunk(Runs.getAddress(run)),
+            offset,
+            offset + Runs.getSize(run),
+            rows,
+            row + LANE_BOUNDS,
+            hub);
   }
 
   /** Returns an upper bound on the units of each resource, without a scan. */
   long getMaxUnits(long[] rows, int row) {
     return isLarge(rows, row)
         ? getCounters(rows, row).findMaximum()
-        : LaneSums.findMaximum(rows, row + LANE_SUMS, -1L);
+        : LaneBounds.findMaxUnits(rows, row + LANE_BOUNDS, -1L, -1L);
   }
 
   /**
    * Queues the prefetches for appending {@code area}.
    *
-   * @param maxUnits the highest lane sum at which the caller will not scan a small bucket
+   * @param maxUnits the highest lane bound at which the caller will not scan a small bucket
    */
   void prefetchAppend(long[] rows, int row, Area area, long maxUnits) {
     long run = rows[row];
     boolean hasSpace = Runs.hasSpace(run, 1 + area.getBoxCount());
     if (isLarge(rows, row)) {
-      int address = Runs.getAddress(rows[row + COUNTERS]);
-      int scale = Runs.getSize(rows[row + COUNTERS]);
-      for (long rest = area.getUnionMask(); rest != 0; rest &= rest - 1) {
-        arena.prefetchWord(address + (Long.numberOfTrailingZeros(rest) << scale));
-      }
+      prefetchCounters(rows[row + COUNTERS], area.getUnionMask());
     } else if (!hasSpace
-        || LaneSums.findMaximum(rows, row + LANE_SUMS, area.getLanes()) > maxUnits) {
+        || LaneBounds.findMaximum(rows, row + LANE_BOUNDS, area.getLanes()) > maxUnits) {
       arena.prefetchRun(run);
     }
     if (hasSpace) {
-      arena.prefetchWord(Runs.getAddress(run) + Runs.getSize(run));
-      arena.prefetchWord(Runs.getAddress(run) + Runs.getSize(run) + area.getBoxCount());
+      arena.prefetchWords(Runs.getAddress(run) + Runs.getSize(run), area.getBoxCount());
+    }
+  }
+
+  private void prefetchCounters(long counterRun, long mask) {
+    int scale = Runs.getSize(counterRun);
+    for (long rest = mask; rest != 0; rest &= (rest - 1) & ~Long.highestOneBit(rest)) {
+      int firstIndex = Long.numberOfTrailingZeros(rest);
+      int lastIndex = Long.SIZE - 1 - Long.numberOfLeadingZeros(rest);
+      arena.prefetchWords(
+          Runs.getAddress(counterRun) + (firstIndex << scale), (lastIndex - firstIndex) << scale);
     }
   }
 
@@ -131,8 +167,8 @@ final class Buckets {
       rows[row + OPEN_LANES] |= lanes;
       return countArea(rows, row, header, area);
     }
-    LaneSums.addUnits(rows, row + LANE_SUMS, lanes, Entries.getUnits(header));
-    return LaneSums.findMaximum(rows, row + LANE_SUMS, lanes);
+    LaneBounds.addUnits(rows, row + LANE_BOUNDS, lanes, Entries.getUnits(header));
+    return LaneBounds.findMaxUnits(rows, row + LANE_BOUNDS, area.getUnionMask(), lanes);
   }
 
   /** Appends the entries in [startOffset, endOffset) of {@code words}. */
@@ -299,16 +335,9 @@ final class Buckets {
 
   private void makeSpace(long[] rows, int row, int entrySize, int units) {
     int minCapacity = Runs.getSize(rows[row]) + entrySize;
-    boolean savesMemory = arena.getByteCount() >= LARGE_ARENA_BYTES;
-    int maxSize = units * BASE_SMALL_SIZE * (savesMemory ? 2 : 1);
-    if (!isLarge(rows, row) && minCapacity <= Math.min(maxSize, MAX_RUN_SIZE)) {
+    if (!isLarge(rows, row) && minCapacity <= Math.min(units * BASE_SMALL_SIZE, MAX_RUN_SIZE)) {
       moveRun(rows, row, getSmallCapacity(minCapacity));
-      return;
-    }
-    if (savesMemory) {
-      purgeRun(rows, row, getOpenRunIndex(rows, row));
-    }
-    if (!Runs.hasSpace(rows[row], entrySize)) {
+    } else {
       sealRun(rows, row);
     }
   }
@@ -352,7 +381,7 @@ final class Buckets {
         rows, row, arena.getChunk(Runs.getAddress(run)), offset, offset + Runs.getSize(run));
   }
 
-  /** Adds entries of the open run to the lane sums or the counters. */
+  /** Adds entries of the open run to the lane bounds or the counters. */
   private void countEntries(long[] rows, int row, long[] words, int startOffset, int endOffset) {
     for (int offset = startOffset; offset < endOffset; ) {
       long header = words[offset++];
@@ -361,7 +390,7 @@ final class Buckets {
         while (offset < endOffset && !Entries.isHeader(words[offset])) {
           lanes |= Boxes.getLanes(words[offset++]);
         }
-        LaneSums.addUnits(rows, row + LANE_SUMS, lanes, Entries.getUnits(header));
+        LaneBounds.addUnits(rows, row + LANE_BOUNDS, lanes, Entries.getUnits(header));
         continue;
       }
       int units = startCounting(rows, row, header);
@@ -404,8 +433,8 @@ final class Buckets {
   private void uncountEntry(long[] rows, int row, long[] words, int startOffset, int endOffset) {
     int units = Entries.getUnits(words[startOffset]);
     if (!isLarge(rows, row)) {
-      LaneSums.subtractUnits(
-          rows, row + LANE_SUMS, Entries.getLanes(words, startOffset, endOffset), units);
+      LaneBounds.subtractUnits(
+          rows, row + LANE_BOUNDS, Entries.getLanes(words, startOffset, endOffset), units);
       return;
     }
     for (int offset = startOffset + 1; offset < endOffset; offset++) {

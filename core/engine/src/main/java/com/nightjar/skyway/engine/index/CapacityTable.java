@@ -5,12 +5,17 @@ import org.agrona.collections.IntArrayList;
 
 /** The capacities of the cells, by tile. */
 public final class CapacityTable {
+  /** The result of {@link #getHub} for a tile whose cells have equal capacities. */
+  public static final int NO_HUB = 0;
+
   /** A tile's values are the capacity of each cell, and then a lower bound on them. */
   private static final int MIN_CAPACITY = Tiles.TILE_CELL_COUNT;
 
   private static final int DEFAULT_OFFSET = 0;
 
-  /** A row is the offset of a tile's values. */
+  /**
+   * A row is the offset of a tile's values, and in the upper half the result of {@link #getHub}.
+   */
   private final RowTable rows = new RowTable(new WordArena(), 1);
 
   private final int[] values;
@@ -33,12 +38,30 @@ public final class CapacityTable {
       }
     }
     values = list.toIntArray();
+    rows.visitRows(0, rows.getSlotCount(), this::addHub);
   }
 
   /** Returns the argument of {@link #getCapacity} for the cells of a tile. */
   public int findOffset(long tile) {
+    return getOffset(findDescriptor(tile));
+  }
+
+  /** Returns the argument of {@link #getOffset} and {@link #getHub} for a tile. */
+  public long findDescriptor(long tile) {
     int row = rows.findRow(tile);
-    return row == RowTable.MISSING ? DEFAULT_OFFSET : (int) rows.getWord(row);
+    return row == RowTable.MISSING ? DEFAULT_OFFSET : rows.getWord(row);
+  }
+
+  public static int getOffset(long descriptor) {
+    return (int) descriptor;
+  }
+
+  /**
+   * Returns a cell with the tile's highest capacity, as a hub of {@link LaneBounds}. That capacity
+   * is at least {@link #getMinCapacity} plus the hub's surplus.
+   */
+  public static int getHub(long descriptor) {
+    return (int) (descriptor >>> Integer.SIZE);
   }
 
   /** Returns the capacity of the cell of the lowest bit of {@code mask}. */
@@ -49,6 +72,17 @@ public final class CapacityTable {
   /** Returns a lower bound on the capacities of a tile. */
   public long getMinCapacity(long tile) {
     return values[findOffset(tile) + MIN_CAPACITY];
+  }
+
+  private void addHub(int row) {
+    int offset = getOffset(rows.getWord(row));
+    int hubIndex = 0;
+    for (int index = 1; index < Tiles.TILE_CELL_COUNT; index++) {
+      hubIndex = values[offset + index] > values[offset + hubIndex] ? index : hubIndex;
+    }
+    int hub =
+        LaneBounds.createHub(hubIndex, values[offset + hubIndex] - values[offset + MIN_CAPACITY]);
+    rows.setWord(row, (long) hub << Integer.SIZE | offset);
   }
 
   private static void addValues(IntArrayList list, long capacity) {

@@ -27,6 +27,11 @@ final class Entries {
     return word < 0;
   }
 
+  /** Returns {@code word} if it is a header, and otherwise {@code header}, without a branch. */
+  static long selectHeader(long header, long word) {
+    return header ^ ((header ^ word) & (word >> (Long.SIZE - 1)));
+  }
+
   static int getHandle(long header) {
     return (int) (header >>> HANDLE_SHIFT);
   }

@@ -157,7 +157,7 @@ public final class EntryCursor {
     nextRunIndex -= nextRunIndex == NO_RUN ? 0 : freedRunCount;
   }
 
-  /** The hot loop of the engine. It returns the number of words in {@link #matches}. */
+  /** Returns the number of words in {@link #matches}. */
   private int collectMatches(long run) {
     long[] words = arena.getChunk(Runs.getAddress(run));
     int startOffset = WordArena.getOffset(Runs.getAddress(run));
@@ -166,19 +166,15 @@ public final class EntryCursor {
     long lanes = filter.getLanes();
     long[] output = matches;
     int count = endMatchOffset;
+    long header = 0;
     for (int offset = startOffset; offset < endOffset; offset++) {
-      if (Boxes.isOverlapping(words[offset], unionMask, lanes)) {
-        output[count++] = offset;
-        output[count++] = words[offset];
-      }
-    }
-    // Each offset is replaced by the last header before it.
-    for (int index = endMatchOffset; index < count; index += 2) {
-      int offset = (int) output[index] - 1;
-      while (!Entries.isHeader(words[offset])) {
-        offset--;
-      }
-      output[index] = words[offset];
+      // Every word is written, and only a match is kept, because branches would be unpredictable.
+      long word = words[offset];
+      header = Entries.selectHeader(header, word);
+      output[count] = header;
+      output[count + 1] = word;
+      long sharedLanes = Boxes.getLanes(word) & lanes;
+      count += 2 * (int) (((sharedLanes | -sharedLanes) & -(word & unionMask)) >>> (Long.SIZE - 1));
     }
     return count;
   }

@@ -65,6 +65,27 @@ public final class LoadCounters {
     return reduceMaxima(maxima);
   }
 
+  /** Returns whether a counter of {@code area} exceeds the capacity of its cell. */
+  public boolean hasOverload(Area area, CapacityTable capacities, int tileOffset) {
+    int fieldBits = MAX_SCALE - scale;
+    long maxValue = getMaxValue(scale);
+    long overloads = 0;
+    for (int index = 0; index < area.getBoxCount() && overloads == 0; index++) {
+      long box = area.getBox(index);
+      for (long restLanes = Boxes.getLanes(box); restLanes != 0; ) {
+        int wordIndex = Long.numberOfTrailingZeros(restLanes) >>> fieldBits;
+        long highestBits = Long.expand(restLanes >>> (wordIndex << fieldBits), getHighestBits());
+        for (long rest = Boxes.getMask(box); rest != 0; rest &= rest - 1) {
+          long headroom = maxValue - capacities.getCapacity(tileOffset, rest);
+          long bias = (headroom & ~(headroom >> (Long.SIZE - 1))) * lowestBits;
+          overloads |= (words[getOffset(rest) + wordIndex] + bias) & highestBits;
+        }
+        restLanes &= -2L << (((wordIndex + 1) << fieldBits) - 1);
+      }
+    }
+    return overloads != 0;
+  }
+
   /** Returns the lanes in which the counter of the lowest bit of {@code mask} exceeds the limit. */
   public long findLanesAbove(long mask, long limit) {
     if (limit < 0 || limit >= getMaxValue(scale)) {
@@ -160,9 +181,12 @@ public final class LoadCounters {
     }
   }
 
-  /** Returns the higher of each pair of fields. */
   private long selectMaxima(long first, long second) {
-    long highestBits = getHighestBits();
+    return selectMaxima(first, second, getHighestBits(), highestBitIndex);
+  }
+
+  /** Returns the higher of each pair of fields, whose highest bits are {@code highestBits}. */
+  static long selectMaxima(long first, long second, long highestBits, int highestBitIndex) {
     long isFirstHigher = ((first | highestBits) - second) & highestBits;
     long firstFields = isFirstHigher - (isFirstHigher >>> highestBitIndex);
     return second ^ ((first ^ second) & firstFields);

@@ -52,8 +52,10 @@ public final class ReservationIndex {
   /** The highest noise energy of any plan so far. */
   private long maxEnergy;
 
-  private long lastConstrainedMask;
-  private boolean isLastBoundExact;
+  // The bucket of the last entry.
+  private long[] lastRows = {};
+  private int lastRow = RowTable.MISSING;
+
   private final int[] homeOffsets = new int[PREFETCH_BATCH_SIZE];
 
   @SuppressWarnings("UnusedVariable") // The stores keep the compiler from removing the prefetches.
@@ -108,21 +110,16 @@ public final class ReservationIndex {
    * upper bound on the units of all entries in each resource of the area.
    */
   public long addEntry(Area area, int handle, TileFootprint footprint) {
-
     if (area.getPeriod() < firstLivePeriod) {
-      lastConstrainedMask = -1L;
-      isLastBoundExact = false;
-      return LaneSums.UNBOUNDED;
+      lastRow = RowTable.MISSING;
+      return LaneBounds.UNBOUNDED;
     }
     maxEnergy = Math.max(maxEnergy, Noise.getEnergy(footprint.noiseDb()));
     addedEntryCount++;
     RowTable table = periods.getOrCreateValue(area.getPeriod());
-
-    int row = table.getOrCreateRow(area.getBucketKey(), area.slotHint);
-
-    lastConstrainedMask = table.getWord(row + Buckets.CONSTRAINED_MASK);
-    isLastBoundExact = Buckets.isLarge(table.getWords(), row);
-    return buckets.addEntry(table.getWords(), row, createHeader(area, handle, footprint), area);
+    lastRow = table.getOrCreateRow(area.getBucketKey(), area.slotHint);
+    lastRows = table.getWords();
+    return buckets.addEntry(lastRows, lastRow, createHeader(area, handle, footprint), area);
   }
 
   /**
@@ -141,34 +138,58 @@ public final class ReservationIndex {
 
   /** Returns whether the last result of {@link #addEntry} is the highest load, not only a bound. */
   public boolean isLastBoundExact() {
-    return isLastBoundExact;
+    return lastRow != RowTable.MISSING && Buckets.isLarge(lastRows, lastRow);
   }
 
   /** Returns the resources that {@link #markConstraint} marked in the last entry's bucket. */
   public long getLastConstrainedMask() {
-    return lastConstrainedMask;
+    return lastRow == RowTable.MISSING ? -1L : Buckets.getConstrainedMask(lastRows, lastRow);
   }
 
   /**
-   * Marks the cells of a constraint in its buckets, unless those are many. Returns whether it did.
+   * Returns a bound on the units in each resource of {@code area}, that of the last entry, which
+   * only {@code hub} exceeds, and at most by its surplus. The entry's period is live.
+   */
+  public long findLastLaneBound(Area area, int hub) {
+    return Buckets.findLaneBound(lastRows, lastRow, area.getLanes(), hub);
+  }
+
+  /**
+   * Like {@link #readCounters}, for the area of the last entry, whose period is live. It also
+   * lowers the bucket's bounds, for a tile with {@code hub}, so that the next entries need no
+   * counters.
+   */
+  public LoadCounters readLastCounters(Area area, int hub) {
+    LoadCounters counters =
+        Buckets.isLarge(lastRows, lastRow)
+            ? buckets.getCounters(lastRows, lastRow)
+            : buckets.recountBucket(lastRows, lastRow, hub);
+    return counters == null ? countEntries(lastRows, lastRow, area) : counters;
+  }
+
+  /**
+   * Marks the cells or corridors of a constraint in its buckets, unless those are many. Returns
+   * whether it did.
    */
   public boolean markConstraint(TileConstraint constraint) {
     long firstPeriod = Math.max(Tiles.getPeriod(constraint.startSlot()), firstLivePeriod);
     long endPeriod = Tiles.getPeriod(constraint.endSlot() - 1) + 1;
-    if (constraint.clause() != null
-        || (endPeriod - firstPeriod) * bandCount > MAX_MARKED_BUCKET_COUNT) {
+    // A corridor has only the first band.
+    int markedBandCount = constraint.clause() == null ? bandCount : 1;
+    if ((endPeriod - firstPeriod) * markedBandCount * constraint.countTiles()
+        > MAX_MARKED_BUCKET_COUNT) {
       return false;
     }
-    for (long period = firstPeriod; period < endPeriod; period++) {
-      addedEntryCount += bandCount;
-      RowTable table = periods.getOrCreateValue(period);
-      for (int band = 0; band < bandCount; band++) {
-        int offset =
-            table.getOrCreateRow(Area.createBucketKey(constraint.tile(), band))
-                + Buckets.CONSTRAINED_MASK;
-        table.setWord(offset, table.getWord(offset) | constraint.mask());
+    constraint.visitTiles((tile, mask) -> {
+      for (long period = firstPeriod; period < endPeriod; period++) {
+        addedEntryCount += markedBandCount;
+        RowTable table = periods.getOrCreateValue(period);
+        for (int band = 0; band < markedBandCount; band++) {
+          int row = table.getOrCreateRow(Area.createBucketKey(tile, band));
+          Buckets.markConstraint(table.getWords(), row, mask);
+        }
       }
-    }
+    });
     return true;
   }
 
@@ -186,11 +207,14 @@ public final class ReservationIndex {
   public LoadCounters readCounters(Area area) {
     RowTable table = getPeriod(area.getPeriod());
     int row = table.findRow(area.getBucketKey());
-    if (row != RowTable.MISSING && Buckets.isLarge(table.getWords(), row)) {
-      return buckets.getCounters(table.getWords(), row);
-    }
+    return row != RowTable.MISSING && Buckets.isLarge(table.getWords(), row)
+        ? buckets.getCounters(table.getWords(), row)
+        : countEntries(table.getWords(), row, area);
+  }
+
+  private LoadCounters countEntries(long[] rows, int row, Area area) {
     unitCounter.startArea(area);
-    cursor.openBucket(table.getWords(), row, area, false).countEntries(unitCounter);
+    cursor.openBucket(rows, row, area, false).countEntries(unitCounter);
     return unitCounter.getCounters();
   }
 

@@ -3,6 +3,7 @@ package com.nightjar.skyway.engine.index;
 import com.nightjar.skyway.engine.corridor.Clause;
 import com.nightjar.skyway.model.Permits;
 import com.nightjar.skyway.model.Rule;
+import org.agrona.collections.LongLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,39 @@ public record TileConstraint(
     long start = Math.max(startSlot, firstSlot);
     long end = Math.min(endSlot, limitSlot);
     return start < end && (schedule == null || schedule.overlapsSlots(start, end));
+  }
+
+  /** Visits the tiles of the cells or corridors, with their masks. A tile may recur. */
+  void visitTiles(LongLongConsumer visitor) {
+    if (clause == null) {
+      visitor.accept(tile, mask);
+      return;
+    }
+    int[] corridors = clause.corridors();
+    long corridorMask = 0;
+    for (int index = 0; index < corridors.length; index++) {
+      corridorMask |= Tiles.getCorridorBit(corridors[index]);
+      if (isLastOfTile(corridors, index)) {
+        visitor.accept(
+            Tiles.getCorridorTile(Tiles.getNetworkIndex(tile), corridors[index]), corridorMask);
+        corridorMask = 0;
+      }
+    }
+  }
+
+  /** Returns the number of visits in {@link #visitTiles}. */
+  int countTiles() {
+    int tileCount = clause == null ? 1 : 0;
+    for (int index = 0; clause != null && index < clause.corridors().length; index++) {
+      tileCount += isLastOfTile(clause.corridors(), index) ? 1 : 0;
+    }
+    return tileCount;
+  }
+
+  private static boolean isLastOfTile(int[] corridors, int index) {
+    return index + 1 == corridors.length
+        || Tiles.getCorridorTile(0, corridors[index])
+            != Tiles.getCorridorTile(0, corridors[index + 1]);
   }
 
   /** Returns the lanes of a bucket to which the constraint applies. */

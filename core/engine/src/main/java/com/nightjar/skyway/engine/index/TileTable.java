@@ -1,5 +1,6 @@
 package com.nightjar.skyway.engine.index;
 
+import com.nightjar.skyway.engine.corridor.Clause;
 import com.nightjar.skyway.model.AirspaceConfig;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -114,25 +115,41 @@ public final class TileTable {
     return constraints;
   }
 
+  /**
+   * Returns whether earlier constraints already restrict the first corridor of a clause in its
+   * periods. Marks in the buckets would then cost more than they save.
+   */
+  public boolean isRestricted(TileConstraint constraint) {
+    if (!(constraint.clause() instanceof Clause clause)) {
+      return false;
+    }
+    int corridor = clause.corridors()[0];
+    long tile = Tiles.getCorridorTile(Tiles.getNetworkIndex(constraint.tile()), corridor);
+    int row = mayHaveRow(tile) ? rows.findRow(tile) : RowTable.MISSING;
+    return row != RowTable.MISSING
+        && (rows.getWord(row + CONSTRAINED_RESOURCES) & Tiles.getCorridorBit(corridor)) != 0
+        && (getPeriodMask(constraint) & ~rows.getWord(row + CONSTRAINED_PERIODS)) == 0;
+  }
+
   /** Adds a constraint. Unless it is marked in its buckets, {@link #getSafeUnits} considers it. */
   public void addConstraint(TileConstraint constraint, boolean isMarked) {
     if (constraint.clause() != null) {
       clauses.addClause(constraint);
-      return;
+    } else {
+      intervalsByTile
+          .computeIfAbsent(constraint.tile(), (long _) -> new ConstraintIntervals())
+          .addConstraint(constraint, records.addRecord(constraint));
+      constraintCount++;
     }
-    intervalsByTile
-        .computeIfAbsent(constraint.tile(), (long _) -> new ConstraintIntervals())
-        .addConstraint(constraint, records.addRecord(constraint));
-    constraintCount++;
-    if (isMarked) {
-      return;
+    if (!isMarked) {
+      constraint.visitTiles((tile, mask) -> restrictTile(tile, mask, getPeriodMask(constraint)));
     }
-    int row = getOrCreateRow(constraint.tile());
-    rows.setWord(
-        row + CONSTRAINED_RESOURCES, rows.getWord(row + CONSTRAINED_RESOURCES) | constraint.mask());
-    rows.setWord(
-        row + CONSTRAINED_PERIODS,
-        rows.getWord(row + CONSTRAINED_PERIODS) | getPeriodMask(constraint));
+  }
+
+  private void restrictTile(long tile, long mask, long periodMask) {
+    int row = getOrCreateRow(tile);
+    rows.setWord(row + CONSTRAINED_RESOURCES, rows.getWord(row + CONSTRAINED_RESOURCES) | mask);
+    rows.setWord(row + CONSTRAINED_PERIODS, rows.getWord(row + CONSTRAINED_PERIODS) | periodMask);
   }
 
   /** Removes the constraints of a plan, if it has any. */

@@ -53,7 +53,9 @@ public final class WordArena {
   /** By size, the addresses of the free runs. A list through the runs would miss the cache. */
   private final @Nullable IntArrayList[] freeRuns = new IntArrayList[MAX_RUN_SIZE / SIZE_STEP + 1];
 
-  private final int[] prefetchAddresses = new int[PREFETCH_BATCH_SIZE];
+  /** An address in the lower half, and in the upper the distance to a second word of its chunk. */
+  private final long[] prefetches = new long[PREFETCH_BATCH_SIZE];
+
   private int prefetchCount;
 
   @SuppressWarnings("UnusedVariable") // The stores keep the compiler from removing the prefetches.
@@ -168,10 +170,15 @@ public final class WordArena {
 
   /** Queues the cache line of one word for {@link #flushPrefetches}. */
   void prefetchWord(int address) {
+    prefetchWords(address, 0);
+  }
+
+  /** Queues the cache lines of two words of one run, {@code distance} apart. */
+  void prefetchWords(int address, int distance) {
     if (prefetchCount == PREFETCH_BATCH_SIZE) {
       flushPrefetches();
     }
-    prefetchAddresses[prefetchCount++] = address;
+    prefetches[prefetchCount++] = (long) distance << Integer.SIZE | Integer.toUnsignedLong(address);
   }
 
   /** Queues one word of a block, or reads it at once if the block has no address. */
@@ -185,17 +192,24 @@ public final class WordArena {
 
   /** Queues the cache lines of the words that a run holds. */
   void prefetchRun(long run) {
-    for (int index = Runs.getSize(run) - 1; index > 0; index -= CACHE_LINE_SIZE) {
-      prefetchWord(Runs.getAddress(run) + index);
+    for (int lastIndex = Runs.getSize(run) - 1; lastIndex >= 0; ) {
+      int firstIndex = lastIndex & (-2 * CACHE_LINE_SIZE);
+      prefetchWords(Runs.getAddress(run) + firstIndex, lastIndex - firstIndex);
+      lastIndex = firstIndex - 1;
     }
-    prefetchWord(Runs.getAddress(run));
   }
 
-  /** Reads the queued words in a loop so short that the processor overlaps many cache misses. */
+  /**
+   * Reads the queued words in a loop so short that the processor overlaps many cache misses. Its
+   * limit on pending reads includes those of the queue and the chunks, which two words share.
+   */
   void flushPrefetches() {
     long sum = 0;
     for (int index = 0; index < prefetchCount; index++) {
-      sum += getWord(prefetchAddresses[index]);
+      long prefetch = prefetches[index];
+      long[] words = getChunk((int) prefetch);
+      int offset = getOffset((int) prefetch);
+      sum += words[offset] + words[offset + (int) (prefetch >> Integer.SIZE)];
     }
     prefetchSum = sum;
     prefetchCount = 0;

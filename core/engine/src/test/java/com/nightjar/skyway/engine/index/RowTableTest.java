@@ -30,14 +30,14 @@ class RowTableTest {
 
   @Test
   void keepsLaneSumUnboundedOnceItIsSaturated() {
-    long[] words = new long[LaneSums.WORD_COUNT];
-    LaneSums.addUnits(words, 0, 0b11, 9);
-    LaneSums.addUnits(words, 0, 0b10, 8);
-    assertThat(LaneSums.findMaximum(words, 0, 0b01)).isEqualTo(9);
+    long[] words = new long[LaneBounds.WORD_COUNT + 1];
+    LaneBounds.addUnits(words, 0, 0b11, 9);
+    LaneBounds.addUnits(words, 0, 0b10, 8);
+    assertThat(LaneBounds.findMaximum(words, 0, 0b01)).isEqualTo(9);
 
-    LaneSums.subtractUnits(words, 0, 0b11, 9);
+    LaneBounds.subtractUnits(words, 0, 0b11, 9);
 
-    assertThat(LaneSums.findMaximum(words, 0, 0b01)).isZero();
-    assertThat(LaneSums.findMaximum(words, 0, 0b10)).isEqualTo(LaneSums.UNBOUNDED);
+    assertThat(LaneBounds.findMaximum(words, 0, 0b01)).isZero();
+    assertThat(LaneBounds.findMaximum(words, 0, 0b10)).isEqualTo(LaneBounds.UNBOUNDED);
   }
 }

@@ -164,3 +164,8 @@ So at this size it is no worse, and probably shortens the worst stalls, for abou
 1. The national network's shard, which is one zone. It would get 40,000 entries/s at 500,000 operations/s, and on 2 cores it does not survive a kill at 11,000. Its failure then takes the other shards with it.
 2. Each replica's 18 µs a plan in the deciding threads, which limits twelve machines of 4 cores to about 60,000/s.
 3. A restarted node's compilation and first touch of memory, which fill its machine for 15 to 50 s.
+
+## One pool of threads, before it lands
+
+**Question.** Stolen time on these guests is mostly the wake-up of a halted processor, which one large machine does not have. Does one pool of threads lower the latency and raise the capacity there, and how long should work wait before a further thread joins?
+Two sets of twelve machines alternate the builds in opposite orders.

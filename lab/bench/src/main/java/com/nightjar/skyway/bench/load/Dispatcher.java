@@ -72,7 +72,13 @@ final class Dispatcher {
     long dueMicros =
         context.getStartMicros() + context.getConfig().sending().getDueMicros(operation.atMicros());
     if (!(operation instanceof Operation.Submit submit)) {
-      return new ScheduledOperation(operation, dueMicros, client, null, List.of());
+      return new ScheduledOperation(
+          operation,
+          dueMicros,
+          client,
+          null,
+          List.of(),
+          EncodedOperation.create(context, operation, List.of()));
     }
     List<CompletableFuture<ScheduledOperation.@Nullable Receipt>> targets = new ArrayList<>(0);
     for (String reference : submit.targetReferences()) {
@@ -83,7 +89,10 @@ final class Dispatcher {
       acknowledgement = new CompletableFuture<>();
       acknowledgements.put(submit.plan().reference(), acknowledgement);
     }
-    return new ScheduledOperation(operation, dueMicros, client, acknowledgement, targets);
+    // This thread has time ahead of the schedule, and the plan in its cache.
+    EncodedOperation encoded =
+        targets.isEmpty() ? EncodedOperation.create(context, operation, List.of()) : null;
+    return new ScheduledOperation(operation, dueMicros, client, acknowledgement, targets, encoded);
   }
 
   private ScheduledOperation.Client createClient(ClientKey key) {

@@ -1,22 +1,17 @@
 package com.nightjar.skyway.bench.load;
 
-import com.nightjar.skyway.api.AreaRequest;
 import com.nightjar.skyway.api.OccupancyAnswer;
-import com.nightjar.skyway.api.PlanWriter;
 import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.checker.HistoryEntry;
 import com.nightjar.skyway.checker.Outcome;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.OccupancyEntry;
-import com.nightjar.skyway.model.Plan;
-import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.model.Verdict;
-import com.nightjar.skyway.model.Zones;
 import com.nightjar.skyway.workload.Operation;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.util.AsciiString;
@@ -89,25 +84,13 @@ final class OperationSender {
       requestSession = Math.max(requestSession, receipt.session());
       readyMicros = Math.max(readyMicros, receipt.atMicros());
     }
-    TargetCluster cluster = context.getCluster();
-    switch (scheduled.operation()) {
-      case Operation.Submit submit -> {
-        Plan plan = submit.resolvePlan(context.getBaseSeconds(), targetIds);
-        id = PlanCodec.encodePlan(plan, cluster.airspace()).id();
-        shard = cluster.shardMap().getHomeShard(id);
-        // The node acknowledges within the attempt timeout, even if the verdict is late.
-        long waitMillis = context.getConfig().attemptTimeout().toMillis() * 4 / 5;
-        request =
-            createRequest("/v1/plans?wait_ms=" + waitMillis, PlanWriter.DEFAULT.formatPlan(plan));
-      }
-      case Operation.Read read -> {
-        shard = cluster.shardMap().getShard(Zones.getCellZone(read.cells().getCell(0)));
-        byte[] body =
-            new AreaRequest(read.cells(), read.resolveWindow(context.getBaseSeconds()))
-                .formatArea();
-        request = createRequest("/v1/occupancy", body);
-      }
-    }
+    EncodedOperation encoded =
+        scheduled.encoded() != null
+            ? scheduled.encoded()
+            : EncodedOperation.create(context, scheduled.operation(), targetIds);
+    id = encoded.id();
+    shard = encoded.shard();
+    request = createRequest(encoded.target(), encoded.body());
     sendMicros = RunClock.getMicros();
     sendAttempt();
   }

@@ -13,13 +13,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param acknowledgement completed when the plan is acknowledged, or with null if it never is
  * @param targets the {@code acknowledgement} of each plan that it replaces
+ * @param encoded null if the request needs the ids of {@code targets}
  */
 record ScheduledOperation(
     Operation operation,
     long dueMicros,
     Client client,
     @Nullable CompletableFuture<@Nullable Receipt> acknowledgement,
-    List<CompletableFuture<@Nullable Receipt>> targets) {
+    List<CompletableFuture<@Nullable Receipt>> targets,
+    @Nullable EncodedOperation encoded) {
   /** One operator in one region. {@code session} is the highest token that it has received. */
   record Client(int region, @Nullable AsciiString authorization, AtomicLong session) {}
 

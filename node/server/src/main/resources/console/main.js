@@ -174,7 +174,12 @@ async function startConsole() {
   }
 }
 
-apiEvents.addEventListener("unauthenticated", (event) => showSignIn(getToken() && event.detail));
+apiEvents.addEventListener("unauthenticated", (event) => {
+  // A closed page can still send a request, without a token.
+  if (getToken() || !pageElement.querySelector(".sign-in")) {
+    showSignIn(getToken() && event.detail);
+  }
+});
 apiEvents.addEventListener("historylost", showHistoryLoss);
 window.addEventListener("hashchange", claimHistoryEntry);
 claimHistoryEntry();

@@ -279,6 +279,20 @@ final class ConsoleMessageTest {
   }
 
   @Test
+  void keepsSignInPageWhenRequestWithoutTokenIsRefused() throws Exception {
+    fixture.signIn(browser, 0, "inspector", "plans");
+    browser.waitForText("#identity", "inspector");
+    expireToken();
+    browser.enterText("#token", "unsent");
+
+    browser.driver.executeAsyncScript(
+        "import('/console/api.js').then((api) => api.callApi('/v1/identity')).catch(() => arguments[0]())");
+
+    assertThat(browser.findElement("main").getText()).contains("The token has expired");
+    assertThat(browser.findElement("#token").getDomProperty("value")).isEqualTo("unsent");
+  }
+
+  @Test
   void listsTheReviewOfAnOldPlanAsAReview() throws Exception {
     PlanId oldest = quarantinePlan("oldest");
     for (int index = 0; index < 25; index++) {

@@ -6,11 +6,12 @@ import shutil
 import signal
 import subprocess
 import time
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 import pytest
 
-from cluster_harness import CURRENT_LAUNCHER, Cluster, Json, create_flight, create_plan, poll_until, require, wait_until
+from cluster_harness import CURRENT_LAUNCHER, Cluster, Json, create_flight, create_plan, poll_until, wait_until
 from cluster_harness.releases import get_launcher, get_previous_launcher
 
 LOAD_RATE = int(os.environ.get("LOAD_RATE", "200"))
@@ -100,8 +101,14 @@ def test_upgrade_rollback_and_finalization_fail_no_plan(kills_nodes: bool, airsp
         new_version = old_version + 1
         _, old_disk_node, empty_disk_node = cluster.names
         old_disk, history = cluster.directory / "old-disk", cluster.directory / "history"
-        options = [f"--rate={LOAD_RATE}", f"--seconds={LOAD_SECONDS}", f"--history={history}", "--http2"]
-        load = cluster.start_command("bench", "run", *options, f"--timeout-ms={90_000 if kills_nodes else 10_000}")
+        options = [f"--rate={LOAD_RATE}", f"--seconds={LOAD_SECONDS}", "--http2"]
+        options.append(f"--timeout-ms={90_000 if kills_nodes else 10_000}")
+        loads = {history: cluster.start_command("bench", "run", *options, f"--history={history}")}
+        # On a slow machine the upgrade outlasts the first load, and this one continues it without a gap.
+        late_start_time = datetime.now(UTC) + timedelta(seconds=LOAD_SECONDS)
+        late_history = cluster.directory / "late-history"
+        options += ["--run=1", "--offset-hours=24", f"--start-at={late_start_time:%Y-%m-%dT%H:%M:%SZ}"]
+        late_load = cluster.start_command("bench", "run", *options, f"--history={late_history}")
         wait_until(lambda: cluster.require_answer("/v1/state")["admitted"] > 0, 60, "the load has started")
         cluster.terminate_nodes(old_disk_node)
         shutil.copytree(cluster.get_data_directory(old_disk_node), old_disk)
@@ -137,12 +144,17 @@ def test_upgrade_rollback_and_finalization_fail_no_plan(kills_nodes: bool, airsp
             start_nodes(cluster, CURRENT_LAUNCHER, name)
         assert read_versions(cluster, "active") == {new_version}
 
-        require(load.poll() is None, f"the load has ended before the upgrade; raise LOAD_SECONDS from {LOAD_SECONDS}")
-        result = load.wait_for_result(LOAD_SECONDS + 120, check=False)
-        print(result.stdout)
-        assert result.exit_code == 0
+        if datetime.now(UTC) < late_start_time - timedelta(seconds=5):
+            late_load.kill()
+        else:
+            loads[late_history] = late_load
+        assert any(load.poll() is None for load in loads.values()), "the loads have ended before the upgrade"
+        for load in loads.values():
+            result = load.wait_for_result(LOAD_SECONDS + 120, check=False)
+            print(result.stdout)
+            assert result.exit_code == 0
         check_messages_and_digests(cluster)
-        verification = cluster.run_command("verify", history, check=False)
+        verification = cluster.run_command("verify", *loads, check=False)
         print(verification.output)
         assert verification.exit_code == 0
 

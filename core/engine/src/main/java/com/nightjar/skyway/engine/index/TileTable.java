@@ -41,6 +41,7 @@ public final class TileTable {
 
   private final Tiles tiles;
   private long defaultCapacity;
+  private long capacityVersion;
   private CapacityTable capacities;
   private final Long2ObjectHashMap<ConstraintIntervals> intervalsByTile =
       new Long2ObjectHashMap<>();
@@ -61,7 +62,7 @@ public final class TileTable {
   /** Replaces the capacities by those of {@code config}. */
   public void setCapacities(AirspaceConfig config) {
     defaultCapacity = config.defaultCapacity();
-    capacities = new CapacityTable(config, tiles);
+    capacities = new CapacityTable(config, tiles, ++capacityVersion);
     rows.visitRows(
         0,
         rows.getSlotCount(),

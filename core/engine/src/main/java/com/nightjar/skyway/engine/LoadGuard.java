@@ -102,7 +102,7 @@ final class LoadGuard {
   /** Checks an area without constraints, whose bound {@code maxUnits} exceeds {@code safeUnits}. */
   private void checkCapacities(TrackedAttempt attempt, Area area, long maxUnits, long safeUnits) {
     CapacityTable table = resources.tileTable.getCapacities();
-    long descriptor = resources.reservations.findLastDescriptor(area, table);
+    long descriptor = table.findDescriptor(area.getTile());
     int hub = CapacityTable.getHub(descriptor);
     boolean isTableExact = isTableExact(area);
     if (isTableExact && resources.reservations.findLastLaneBound(area, hub) <= safeUnits) {

@@ -18,13 +18,14 @@ final class Buckets {
   /** Its resource mask is a superset of the resources under a short constraint. */
   private static final int CONSTRAINED_MASK = 1 + LaneBounds.WORD_COUNT;
 
-  /** The tile's descriptor in a {@link CapacityTable}, or 0. With it a slot fills a cache line. */
-  private static final int DESCRIPTOR = CONSTRAINED_MASK + 1;
-
-  static final int ROW_SIZE = DESCRIPTOR + 1;
-
-  /** Also a small bucket's limit, which is about the size of a large bucket's counters. */
+  static final int ROW_SIZE = CONSTRAINED_MASK + 1;
   static final int MAX_RUN_SIZE = 256;
+
+  /**
+   * A small bucket's limit, about the size of the narrowest counters. Entries with more units need
+   * wider ones, so they raise it.
+   */
+  private static final int BASE_SMALL_SIZE = 192;
 
   /** A shorter run is scanned for one area only, which costs less than a recount saves. */
   private static final int MIN_RECOUNTED_SIZE = 48;
@@ -87,14 +88,6 @@ final class Buckets {
 
   static void markConstraint(long[] rows, int row, long mask) {
     rows[row + CONSTRAINED_MASK] |= mask;
-  }
-
-  /** Returns {@link CapacityTable#findDescriptor}, and keeps it in the bucket of {@code tile}. */
-  static long findDescriptor(long[] rows, int row, long tile, CapacityTable capacities) {
-    if (!capacities.isOwnDescriptor(rows[row + DESCRIPTOR])) {
-      rows[row + DESCRIPTOR] = capacities.findDescriptor(tile);
-    }
-    return rows[row + DESCRIPTOR];
   }
 
   /**
@@ -162,7 +155,7 @@ final class Buckets {
     long lanes = area.getLanes();
     int boxCount = area.getBoxCount();
     if (!Runs.hasSpace(rows[row], 1 + boxCount)) {
-      makeSpace(rows, row, 1 + boxCount);
+      makeSpace(rows, row, 1 + boxCount, Entries.getUnits(header));
     }
     long run = rows[row];
     long[] words = arena.getChunk(Runs.getAddress(run));
@@ -182,7 +175,7 @@ final class Buckets {
   void addEntries(long[] rows, int row, long[] words, int startOffset, int endOffset) {
     for (int offset = startOffset; offset < endOffset; ) {
       if (!isLarge(rows, row) && !Runs.hasSpace(rows[row], endOffset - offset)) {
-        makeSpace(rows, row, endOffset - offset);
+        makeSpace(rows, row, endOffset - offset, Entries.getUnits(words[offset]));
       }
       long run = rows[row];
       int limitOffset = Math.min(endOffset, offset + Runs.getCapacity(run) - Runs.getSize(run));
@@ -340,9 +333,9 @@ final class Buckets {
     }
   }
 
-  private void makeSpace(long[] rows, int row, int entrySize) {
+  private void makeSpace(long[] rows, int row, int entrySize, int units) {
     int minCapacity = Runs.getSize(rows[row]) + entrySize;
-    if (!isLarge(rows, row) && minCapacity <= MAX_RUN_SIZE) {
+    if (!isLarge(rows, row) && minCapacity <= Math.min(units * BASE_SMALL_SIZE, MAX_RUN_SIZE)) {
       moveRun(rows, row, getSmallCapacity(minCapacity));
     } else {
       sealRun(rows, row);

@@ -12,8 +12,6 @@ public final class CapacityTable {
   private static final int MIN_CAPACITY = Tiles.TILE_CELL_COUNT;
 
   private static final int DEFAULT_OFFSET = 0;
-  private static final int VERSION_SHIFT = Integer.SIZE + LaneBounds.HUB_BITS;
-  private static final long MAX_VERSION = -1L >>> VERSION_SHIFT;
 
   /**
    * A row is the offset of a tile's values, and in the upper half the result of {@link #getHub}.
@@ -22,15 +20,7 @@ public final class CapacityTable {
 
   private final int[] values;
 
-  /** The bits of a descriptor from {@link #VERSION_SHIFT} on. */
-  private final long versionBits;
-
-  /**
-   * {@code version} is positive, and higher than that of each earlier table. It recurs in a
-   * descriptor after 8 million tables.
-   */
-  CapacityTable(AirspaceConfig config, Tiles tiles, long version) {
-    versionBits = (version % MAX_VERSION + 1) << VERSION_SHIFT;
+  CapacityTable(AirspaceConfig config, Tiles tiles) {
     IntArrayList list = new IntArrayList();
     addValues(list, config.defaultCapacity());
     for (AirspaceConfig.Capacity entry : config.capacities()) {
@@ -57,14 +47,9 @@ public final class CapacityTable {
   }
 
   /** Returns the argument of {@link #getOffset} and {@link #getHub} for a tile. */
-  long findDescriptor(long tile) {
+  public long findDescriptor(long tile) {
     int row = rows.findRow(tile);
-    return (row == RowTable.MISSING ? DEFAULT_OFFSET : rows.getWord(row)) | versionBits;
-  }
-
-  /** Returns false for 0, and for a descriptor of an earlier table. */
-  boolean isOwnDescriptor(long descriptor) {
-    return (descriptor ^ versionBits) >>> VERSION_SHIFT == 0;
+    return row == RowTable.MISSING ? DEFAULT_OFFSET : rows.getWord(row);
   }
 
   public static int getOffset(long descriptor) {
@@ -76,7 +61,7 @@ public final class CapacityTable {
    * is at least {@link #getMinCapacity} plus the hub's surplus.
    */
   public static int getHub(long descriptor) {
-    return (int) ((descriptor & ((1L << VERSION_SHIFT) - 1)) >>> Integer.SIZE);
+    return (int) (descriptor >>> Integer.SIZE);
   }
 
   /** Returns the capacity of the cell of the lowest bit of {@code mask}. */

@@ -12,15 +12,11 @@ package com.nightjar.skyway.engine.index;
 final class LaneBounds {
   static final int WORD_COUNT = 4;
   static final long UNBOUNDED = Integer.MAX_VALUE + 1L;
-
-  /** The size of a result of {@link #createHub}. */
-  static final int HUB_BITS = 9;
-
   private static final int SATURATED = (1 << WORD_COUNT) - 1;
 
   private static final int MAX_SURPLUS_UNITS = 7;
   private static final int SURPLUS_SHIFT = 6;
-  private static final int HUB_MASK = (1 << HUB_BITS) - 1;
+  private static final int HUB_MASK = ((MAX_SURPLUS_UNITS + 1) << SURPLUS_SHIFT) - 1;
   private static final int HUB_SHIFT = Tiles.TILE_CELL_COUNT;
   private static final long RECOUNTED_FLAG = Long.MIN_VALUE;
   private static final long HIGH_LOAD_FLAG = RECOUNTED_FLAG >>> 1;

@@ -56,7 +56,6 @@ public final class ReservationIndex {
   private long[] lastRows = {};
   private int lastRow = RowTable.MISSING;
 
-  private final int[] collisionIndexes = new int[PREFETCH_BATCH_SIZE];
   private final int[] homeOffsets = new int[PREFETCH_BATCH_SIZE];
 
   @SuppressWarnings("UnusedVariable") // The stores keep the compiler from removing the prefetches.
@@ -90,7 +89,11 @@ public final class ReservationIndex {
       tables[index] = getPeriod(area.getPeriod());
       homeOffsets[index] = tables[index].getHomeOffset(area.getBucketKey());
     }
-    prefetchRows(areas, tables);
+    long sum = 0;
+    for (int index = 0; index < tables.length; index++) {
+      sum += tables[index].prefetchSlot(homeOffsets[index]);
+    }
+    prefetchSum = sum;
     for (int index = 0; index < tables.length; index++) {
       Area area = areas.get(index);
       area.slotHint = tables[index].findSlot(area.getBucketKey());
@@ -100,25 +103,6 @@ public final class ReservationIndex {
       }
     }
     arena.flushPrefetches();
-  }
-
-  /** Loads the slots at {@link #homeOffsets}, and then the next two where one has another key. */
-  private void prefetchRows(List<Area> areas, RowTable[] tables) {
-    long sum = 0;
-    for (int index = 0; index < tables.length; index++) {
-      sum += tables[index].getWord(homeOffsets[index]);
-    }
-    int collisionCount = 0;
-    for (int index = 0; index < tables.length; index++) {
-      collisionIndexes[collisionCount] = index;
-      collisionCount +=
-          tables[index].countCollision(homeOffsets[index], areas.get(index).getBucketKey());
-    }
-    for (int collision = 0; collision < collisionCount; collision++) {
-      int index = collisionIndexes[collision];
-      sum += tables[index].prefetchNextSlots(homeOffsets[index]);
-    }
-    prefetchSum = sum;
   }
 
   /**
@@ -160,11 +144,6 @@ public final class ReservationIndex {
   /** Returns the resources that {@link #markConstraint} marked in the last entry's bucket. */
   public long getLastConstrainedMask() {
     return lastRow == RowTable.MISSING ? -1L : Buckets.getConstrainedMask(lastRows, lastRow);
-  }
-
-  /** Like {@link CapacityTable#findDescriptor}, for the last entry, whose period is live. */
-  public long findLastDescriptor(Area area, CapacityTable capacities) {
-    return Buckets.findDescriptor(lastRows, lastRow, area.getTile(), capacities);
   }
 
   /**

@@ -115,17 +115,6 @@ final class RowTable {
     return words[homeOffset] + words[Math.min(homeOffset + slotSize, words.length - 1)];
   }
 
-  /** Returns 1 if the slot at {@code homeOffset} has another key, and otherwise 0. */
-  int countCollision(int homeOffset, long key) {
-    long word = words[homeOffset];
-    return (int) ((word & -((word & ~OCCUPIED_FLAG) ^ key)) >>> (Long.SIZE - 1));
-  }
-
-  /** Reads the keys of the two slots after the one at {@code homeOffset}. */
-  long prefetchNextSlots(int homeOffset) {
-    return prefetchSlot(Math.min(homeOffset + slotSize, words.length - 1));
-  }
-
   long prefetchRow(long key) {
     return prefetchSlot(getHomeOffset(key));
   }

@@ -41,7 +41,6 @@ public final class TileTable {
 
   private final Tiles tiles;
   private long defaultCapacity;
-  private long capacityVersion;
   private CapacityTable capacities;
   private final Long2ObjectHashMap<ConstraintIntervals> intervalsByTile =
       new Long2ObjectHashMap<>();
@@ -62,7 +61,7 @@ public final class TileTable {
   /** Replaces the capacities by those of {@code config}. */
   public void setCapacities(AirspaceConfig config) {
     defaultCapacity = config.defaultCapacity();
-    capacities = new CapacityTable(config, tiles, ++capacityVersion);
+    capacities = new CapacityTable(config, tiles);
     rows.visitRows(
         0,
         rows.getSlotCount(),

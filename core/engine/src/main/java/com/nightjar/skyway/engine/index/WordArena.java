@@ -146,7 +146,7 @@ public final class WordArena {
   Block allocateBlock(int size) {
     if (size > MAX_CHUNK_SIZE / 2) {
       wordCount += roundToRegions(size);
-      return new Block(new long[FIRST_OFFSET + size], FIRST_OFFSET, size, NULL);
+      return new Block(new long[size], 0, size, NULL);
     }
     int address = hasFreeBlock(size) ? splitFreeBlock(size) : cutWords(size);
     Arrays.fill(getChunk(address), getOffset(address), getOffset(address) + size, 0);
@@ -184,7 +184,7 @@ public final class WordArena {
   /** Queues one word of a block, or reads it at once if the block has no address. */
   void prefetchWord(Block block, int index) {
     if (block.address() == NULL) {
-      prefetchSum += block.words()[block.offset() + index];
+      prefetchSum += block.words()[index];
     } else {
       prefetchWord(block.address() + index);
     }

@@ -2,9 +2,6 @@ package com.nightjar.skyway.engine.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.nightjar.skyway.model.AirspaceConfig;
-import com.nightjar.skyway.model.CellSet;
-import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.Plan;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -47,36 +44,6 @@ class LaneBoundsTest {
     assertThat(index.findLastLaneBound(hubArea, HUB)).isEqualTo(5);
     assertThat(index.findLastLaneBound(hubArea, LaneBounds.createHub(HUB_INDEX, 5)))
         .isEqualTo(LaneBounds.UNBOUNDED);
-  }
-
-  @Test
-  void bucketDropsDescriptorOfReplacedCapacities() {
-    Tiles tiles = new Tiles(AirspaceConfig.DEFAULT.cellResolution());
-    long cell = Cells.H3.latLngToCell(40, -100, AirspaceConfig.DEFAULT.cellResolution());
-    Area area =
-        new AreaBuilder()
-            .startArea(tiles.getTile(cell), 0, 0)
-            .addResources(tiles.getCellBit(cell), 1, 0, 1)
-            .buildArea();
-    addEntry(area, 1);
-    TileTable table = new TileTable(AirspaceConfig.DEFAULT, tiles, new WordArena());
-    for (int capacity : new int[] {9, 6, 2}) {
-      table.setCapacities(
-          new AirspaceConfig(
-              9,
-              4,
-              30,
-              60,
-              2,
-              60,
-              24,
-              List.of(new AirspaceConfig.Capacity(CellSet.of(cell), capacity)),
-              List.of()));
-
-      int hub = CapacityTable.getHub(index.findLastDescriptor(area, table.getCapacities()));
-
-      assertThat(LaneBounds.getSurplusUnits(hub)).isEqualTo(capacity - 2);
-    }
   }
 
   @Property(tries = 300, seed = "1", shrinking = ShrinkingMode.OFF)

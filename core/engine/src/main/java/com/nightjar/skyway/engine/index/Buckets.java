@@ -19,13 +19,9 @@ final class Buckets {
   private static final int CONSTRAINED_MASK = 1 + LaneBounds.WORD_COUNT;
 
   static final int ROW_SIZE = CONSTRAINED_MASK + 1;
-  static final int MAX_RUN_SIZE = 256;
 
-  /**
-   * A small bucket's limit, about the size of the narrowest counters. Entries with more units need
-   * wider ones, so they raise it.
-   */
-  private static final int BASE_SMALL_SIZE = 192;
+  /** Also a small bucket's limit, which is about the size of a large bucket's counters. */
+  static final int MAX_RUN_SIZE = 256;
 
   /** A shorter run is scanned for one area only, which costs less than a recount saves. */
   private static final int MIN_RECOUNTED_SIZE = 48;
@@ -155,7 +151,7 @@ final class Buckets {
     long lanes = area.getLanes();
     int boxCount = area.getBoxCount();
     if (!Runs.hasSpace(rows[row], 1 + boxCount)) {
-      makeSpace(rows, row, 1 + boxCount, Entries.getUnits(header));
+      makeSpace(rows, row, 1 + boxCount);
     }
     long run = rows[row];
     long[] words = arena.getChunk(Runs.getAddress(run));
@@ -175,7 +171,7 @@ final class Buckets {
   void addEntries(long[] rows, int row, long[] words, int startOffset, int endOffset) {
     for (int offset = startOffset; offset < endOffset; ) {
       if (!isLarge(rows, row) && !Runs.hasSpace(rows[row], endOffset - offset)) {
-        makeSpace(rows, row, endOffset - offset, Entries.getUnits(words[offset]));
+        makeSpace(rows, row, endOffset - offset);
       }
       long run = rows[row];
       int limitOffset = Math.min(endOffset, offset + Runs.getCapacity(run) - Runs.getSize(run));
@@ -333,9 +329,9 @@ final class Buckets {
     }
   }
 
-  private void makeSpace(long[] rows, int row, int entrySize, int units) {
+  private void makeSpace(long[] rows, int row, int entrySize) {
     int minCapacity = Runs.getSize(rows[row]) + entrySize;
-    if (!isLarge(rows, row) && minCapacity <= Math.min(units * BASE_SMALL_SIZE, MAX_RUN_SIZE)) {
+    if (!isLarge(rows, row) && minCapacity <= MAX_RUN_SIZE) {
       moveRun(rows, row, getSmallCapacity(minCapacity));
     } else {
       sealRun(rows, row);

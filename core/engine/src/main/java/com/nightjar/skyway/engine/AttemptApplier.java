@@ -6,7 +6,6 @@ import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Status;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -100,14 +99,14 @@ final class AttemptApplier {
   }
 
   private void prefetchDecidedAttempts() {
-    List<TrackedAttempt> batch = new ArrayList<>(PlanDirectory.PREFETCH_BATCH_SIZE);
+    int count = 0;
     for (TrackedAttempt attempt : queues.indexed) {
-      if (attempt.isUndecided() || batch.size() == PlanDirectory.PREFETCH_BATCH_SIZE) {
+      if (attempt.isUndecided() || count == PlanDirectory.PREFETCH_BATCH_SIZE) {
         break;
       }
-      batch.add(attempt);
+      count++;
     }
-    directory.prefetchAttempts(batch);
+    directory.prefetchAttempts(queues.indexed, count);
   }
 
   /** Removes the lowest indexed attempt if it need not wait, and returns whether it did. */

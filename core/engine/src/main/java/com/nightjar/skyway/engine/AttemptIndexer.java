@@ -128,7 +128,7 @@ final class AttemptIndexer {
   }
 
   private List<TrackedAttempt> removeNextAttempts(long closedPosition) {
-    List<TrackedAttempt> attempts = new ArrayList<>(MAX_BATCH_SIZE);
+    List<TrackedAttempt> attempts = new ArrayList<>(MAX_BATCH_SIZE / 4);
     while (attempts.size() < MAX_BATCH_SIZE
         && queues.unindexed.getFirstPosition() <= closedPosition) {
       attempts.add(queues.unindexed.removeFirst());

@@ -13,7 +13,6 @@ import com.nightjar.skyway.model.Rule;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Verdict;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
@@ -85,12 +84,13 @@ final class AttemptScheduler {
   /** Creates an attempt, and links it to the other attempts of its plan and to its targets. */
   TrackedAttempt registerAttempt(long position, EncodedPlan plan, int[] zones, boolean isShared) {
     int[] siblings = directory.plans.listHandles(plan.id());
-    PlanCodec.Preamble preamble = PlanCodec.decodePreamble(plan.content());
+    long latestEndSeconds = PlanCodec.decodeLatestEndSeconds(plan.content());
+    List<PlanId> targets = PlanCodec.decodeTargets(plan.content());
     long operatorHash = PlanCodec.hashOperator(plan.content());
-    int handle = retention.addRow(plan.id(), operatorHash, position, preamble.latestEndSeconds());
+    int handle = retention.addRow(plan.id(), operatorHash, position, latestEndSeconds);
 
     TrackedAttempt attempt =
-        new TrackedAttempt(position, plan, preamble.replaces(), handle, zones, isShared, airspace);
+        new TrackedAttempt(position, plan, targets, handle, zones, isShared, airspace);
     directory.attempts.setAttempt(handle, attempt);
     statistics.recordAdded();
     if (plan.id().isChange()) {
@@ -114,7 +114,7 @@ final class AttemptScheduler {
       }
     }
     if (linkSiblings(attempt, siblings)
-        || (!retention.isRowRetained(preamble)
+        || (!retention.isRowRetained(latestEndSeconds, targets)
             && directory.history.findPlanById(plan.id()) != null)) {
       // The caller has no handle yet, so onDropped is called in the next step.
       removeFromWorstCase(attempt);
@@ -132,7 +132,7 @@ final class AttemptScheduler {
   }
 
   void prefetchAttempts(List<TrackedAttempt> attempts) {
-    directory.prefetchAttempts(attempts);
+    directory.prefetchAttempts(attempts, attempts.size());
   }
 
   void commitAttempt(TrackedAttempt attempt) {
@@ -182,13 +182,9 @@ final class AttemptScheduler {
 
   private void finishReadyAttempts() {
     int count = Math.min(readyAttempts.size(), PlanDirectory.PREFETCH_BATCH_SIZE);
-    List<TrackedAttempt> batch = new ArrayList<>(count);
-    while (batch.size() < count) {
-      batch.add(readyAttempts.removeFirst());
-    }
-    directory.prefetchAttempts(batch);
+    directory.prefetchRows(readyAttempts, count);
     for (int index = 0; index < count; index++) {
-      finishAttempt(batch.get(index));
+      finishAttempt(readyAttempts.removeFirst());
     }
   }
 
@@ -406,12 +402,12 @@ final class AttemptScheduler {
       return;
     }
     Verdict vote = attempt.getVote();
-    Evidence evidence = attempt.createEvidence();
     if (attempt.isShared) {
       attempt.enterPhase(Phase.VOTED);
-      listener.onVote(attempt, vote, evidence);
+      listener.onVote(attempt, vote, attempt.createEvidence(0));
     } else {
-      decideAttempt(attempt, createDecidedPlan(attempt, vote, evidence), true);
+      Evidence evidence = attempt.createEvidence(listener.getDecisionDelayMillis(attempt));
+      decideAttempt(attempt, new DecidedPlan(attempt.plan, attempt.position, vote, evidence), true);
     }
   }
 

@@ -6,6 +6,7 @@ import com.nightjar.skyway.model.PlanHistory;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -30,16 +31,26 @@ final class PlanDirectory {
   }
 
   /**
-   * Loads the plans and rows of attempts that have left the cache while they waited. Each loop is
-   * so short that its cache misses overlap.
+   * Loads the rows of the first {@code count} attempts, which have left the cache while they
+   * waited. The loop is so short that its cache misses overlap.
    */
-  void prefetchAttempts(List<TrackedAttempt> batch) {
+  void prefetchRows(Iterable<TrackedAttempt> queue, int count) {
     long sum = 0;
-    for (int index = 0; index < batch.size(); index++) {
-      sum += plans.getPosition(batch.get(index).handle) + batch.get(index).plan.clockOffsetMicros();
+    Iterator<TrackedAttempt> iterator = queue.iterator();
+    for (int index = 0; index < count; index++) {
+      TrackedAttempt attempt = iterator.next();
+      sum += plans.getPosition(attempt.handle) + attempt.plan.clockOffsetMicros();
     }
-    for (int index = 0; index < batch.size(); index++) {
-      sum += batch.get(index).prefetchPlan();
+    prefetchSum = sum;
+  }
+
+  /** Like {@link #prefetchRows}, and then loads the plans. */
+  void prefetchAttempts(Iterable<TrackedAttempt> queue, int count) {
+    prefetchRows(queue, count);
+    long sum = 0;
+    Iterator<TrackedAttempt> iterator = queue.iterator();
+    for (int index = 0; index < count; index++) {
+      sum += iterator.next().prefetchPlan();
     }
     prefetchSum = sum;
   }

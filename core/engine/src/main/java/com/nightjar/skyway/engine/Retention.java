@@ -4,11 +4,13 @@ import com.nightjar.skyway.engine.index.Area;
 import com.nightjar.skyway.engine.index.PlanTable;
 import com.nightjar.skyway.engine.index.TileFootprint;
 import com.nightjar.skyway.engine.index.Tiles;
+import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Window;
+import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.LongStream;
 import org.agrona.collections.LongArrayQueue;
@@ -145,19 +147,24 @@ final class Retention {
   }
 
   /** Returns whether an applied attempt of the plan would still have its row. */
-  boolean isRowRetained(PlanCodec.Preamble plan) {
-    if (plan.latestEndSeconds() != 0) {
-      return plan.latestEndSeconds()
+  boolean isRowRetained(EncodedPlan plan) {
+    return isRowRetained(
+        PlanCodec.decodeLatestEndSeconds(plan.content()), PlanCodec.decodeTargets(plan.content()));
+  }
+
+  boolean isRowRetained(long latestEndSeconds, List<PlanId> targets) {
+    if (latestEndSeconds != 0) {
+      return latestEndSeconds
           > getSeconds(positions.appendPosition) - PlanValidator.MAX_PAST_SECONDS;
     }
     // A cancellation lies above its target, unless that was lost and saved again. A salvage can
     // lose
     // any target, and a forced recovery of an earlier release could lose one of several.
-    if (plan.replaces().size() != 1 || changes.getConfiguration().mayLackTargets()) {
+    if (targets.size() != 1 || changes.getConfiguration().mayLackTargets()) {
       return false;
     }
     long evictedSeconds = getSeconds(positions.appendPosition) - RETENTION_SECONDS;
-    int target = plans.findDecidedHandle(plan.replaces().getFirst());
+    int target = plans.findDecidedHandle(targets.getFirst());
     return target != PlanTable.NO_HANDLE
         && plans.getPosition(target) > loadedPosition
         && getSeconds(plans.getPosition(target)) > evictedSeconds;

@@ -23,7 +23,6 @@ import com.nightjar.skyway.model.PlanState;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Verdict;
 import com.nightjar.skyway.model.Window;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -121,15 +120,14 @@ final class ShardEngine implements Engine {
 
   @Override
   public void prefetchPlans(List<EncodedPlan> plans) {
-    List<PlanId> ids = new ArrayList<>(2 * plans.size());
     for (int index = 0; index < plans.size(); index++) {
-      ids.add(plans.get(index).id());
+      directory.plans.prefetchId(plans.get(index).id());
       List<PlanId> targets = PlanCodec.decodeTargets(plans.get(index).content());
       if (!targets.isEmpty()) {
-        ids.add(targets.getFirst());
+        directory.plans.prefetchId(targets.getFirst());
       }
     }
-    directory.plans.prefetchIds(ids);
+    directory.plans.flushPrefetches();
   }
 
   @Override
@@ -303,8 +301,7 @@ final class ShardEngine implements Engine {
 
   @Override
   public boolean isColdPlan(EncodedPlan plan) {
-    return reader.isCold(
-        plan.id(), !retention.isRowRetained(PlanCodec.decodePreamble(plan.content())));
+    return reader.isCold(plan.id(), !retention.isRowRetained(plan));
   }
 
   @Override

@@ -16,7 +16,6 @@ import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.OccupancyEntry;
-import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanIdentity;
 import com.nightjar.skyway.model.PlanState;
@@ -81,7 +80,7 @@ final class SnapshotReader {
 
   /** Finds a plan that differs from {@code plan} at most in its noise level. */
   private @Nullable DecidedPlan findVariant(EncodedPlan plan, PlanId id) {
-    return findDecidedPlan(id, !retention.isRowRetained(PlanCodec.decodePreamble(plan.content())));
+    return findDecidedPlan(id, !retention.isRowRetained(plan));
   }
 
   private @Nullable DecidedPlan findDecidedPlan(PlanId id, boolean mayBeEvicted) {

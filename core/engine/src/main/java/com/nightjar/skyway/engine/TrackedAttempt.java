@@ -227,8 +227,9 @@ final class TrackedAttempt implements Attempt, Comparable<TrackedAttempt> {
     capacityCandidates = List.of();
   }
 
-  Evidence createEvidence() {
-    return new Evidence(path, frontier, path.hasPassedGuard() ? worstCaseUnits : 0);
+  Evidence createEvidence(long decisionDelayMillis) {
+    return new Evidence(
+        path, frontier, path.hasPassedGuard() ? worstCaseUnits : 0, decisionDelayMillis);
   }
 
   Verdict getVote() {

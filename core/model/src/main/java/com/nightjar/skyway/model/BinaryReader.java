@@ -20,6 +20,8 @@ public final class BinaryReader {
   private static final VarHandle LONG_VIEW =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
+  private static final int[] NO_INTS = {};
+
   private final byte[] bytes;
   private final int endOffset;
   private int offset;
@@ -140,7 +142,8 @@ public final class BinaryReader {
   }
 
   public int[] readInts() {
-    int[] values = new int[readCount()];
+    int count = readCount();
+    int[] values = count == 0 ? NO_INTS : new int[count];
     for (int index = 0; index < values.length; index++) {
       values[index] = readInt();
     }

@@ -83,7 +83,10 @@ public record Evidence(Path path, long frontier, long worstCaseUnits, long decis
    */
   public Evidence combineEvidence(Evidence other) {
     Path worstPath =
-        PATHS_BY_SEVERITY.indexOf(other.path) > PATHS_BY_SEVERITY.indexOf(path) ? other.path : path;
+        path == other.path
+                || PATHS_BY_SEVERITY.indexOf(path) > PATHS_BY_SEVERITY.indexOf(other.path)
+            ? path
+            : other.path;
     return new Evidence(
         worstPath,
         Math.max(frontier, other.frontier),

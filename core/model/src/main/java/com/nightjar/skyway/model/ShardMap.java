@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class ShardMap {
   public static final int FIRST_VERSION = 1;
   public static final int MAX_PARTITION_COUNT = 4096;
+  public static final int NO_PARTITION = -1;
 
   /** A hashed block is the ancestor two resolutions above a zone: about 45 km across. */
   public static final int BLOCK_BITS = 2 * Cells.DIGIT_BITS;
@@ -186,19 +187,27 @@ public final class ShardMap {
 
   /** Returns the sorted, distinct partitions of {@code zones}. */
   public int[] listPartitions(int[] zones) {
-    if (zones.length == 0) {
-      return new int[0];
-    }
     if (includesAllZones(zones)) {
       return IntStream.range(0, getPartitionCount()).toArray();
+    }
+    int partition = findOnlyPartition(zones);
+    return partition == NO_PARTITION
+        ? listOwners(zones, this::getPartition)
+        : new int[] {partition};
+  }
+
+  /** Returns the partition that has all of {@code zones}, or {@link #NO_PARTITION}. */
+  public int findOnlyPartition(int[] zones) {
+    if (zones.length == 0 || (includesAllZones(zones) && getPartitionCount() > 1)) {
+      return NO_PARTITION;
     }
     int firstPartition = getPartition(zones[0]);
     for (int index = 1; index < zones.length; index++) {
       if (getPartition(zones[index]) != firstPartition) {
-        return listOwners(zones, this::getPartition);
+        return NO_PARTITION;
       }
     }
-    return new int[] {firstPartition};
+    return firstPartition;
   }
 
   /** Returns the sorted, distinct shards of {@code zones}. */

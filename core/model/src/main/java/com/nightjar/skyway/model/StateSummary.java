@@ -36,8 +36,10 @@ public record StateSummary(
   /** Adds a plan that replaces {@code targets}. Only the shard of its home zone does so. */
   public StateSummary addPlan(DecidedPlan plan, List<PlanId> targets) {
     Status status = plan.verdict().status();
-    long high = hashDecision(HIGH_SEED, plan);
-    long low = hashDecision(LOW_SEED, plan);
+    long idHigh = hashId(HIGH_SEED, plan.getId());
+    long idLow = hashId(LOW_SEED, plan.getId());
+    long high = hashDecision(idHigh, plan);
+    long low = hashDecision(idLow, plan);
     Conflict conflict = plan.verdict().conflict();
     if (conflict != null) {
       BinaryWriter writer = new BinaryWriter(64 + 3 * Long.BYTES * conflict.core().size());
@@ -49,8 +51,8 @@ public record StateSummary(
       }
     }
     if (status == Status.ADMITTED) {
-      high += hashActiveChange(HIGH_SEED, plan, targets);
-      low += hashActiveChange(LOW_SEED, plan, targets);
+      high += idHigh - hashIds(HIGH_SEED, targets);
+      low += idLow - hashIds(LOW_SEED, targets);
     }
     // The counts are those of the listing, which omits the changes of the configuration.
     int count = plan.getId().isChange() ? 0 : 1;
@@ -100,17 +102,16 @@ public record StateSummary(
         .formatDigest();
   }
 
-  private static long hashDecision(long seed, DecidedPlan plan) {
-    return mixValue(
-        mixValue(hashId(seed, plan.getId()), plan.position()), plan.verdict().status().ordinal());
+  private static long hashDecision(long idHash, DecidedPlan plan) {
+    return mixValue(mixValue(idHash, plan.position()), plan.verdict().status().ordinal());
   }
 
-  private static long hashActiveChange(long seed, DecidedPlan plan, List<PlanId> targets) {
-    long hash = hashId(seed, plan.getId());
-    for (int index = 0; index < targets.size(); index++) {
-      hash -= hashId(seed, targets.get(index));
+  private static long hashIds(long seed, List<PlanId> ids) {
+    long sum = 0;
+    for (int index = 0; index < ids.size(); index++) {
+      sum += hashId(seed, ids.get(index));
     }
-    return hash;
+    return sum;
   }
 
   private static long hashId(long seed, PlanId id) {

@@ -116,7 +116,8 @@ public final class CorridorTable {
     return mayHaveRow(tile) ? rows.findRow(tile) : RowTable.MISSING;
   }
 
-  private boolean mayHaveRow(long tile) {
+  /** Returns false only if no corridor has a cell in {@code tile}. */
+  boolean mayHaveRow(long tile) {
     return corridorTiles.get(RowTable.hashKey(tile, FILTER_SIZE - 1));
   }
 }

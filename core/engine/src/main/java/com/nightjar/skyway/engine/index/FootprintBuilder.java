@@ -37,6 +37,7 @@ public final class FootprintBuilder {
   private int lastZone = -1;
   private boolean isLastZoneOwn;
   private boolean mayHaveForeignZone;
+  private boolean mayHaveNetworkZone;
   private boolean hasRules;
   private int zoneDayCount;
 
@@ -75,10 +76,11 @@ public final class FootprintBuilder {
   public TileFootprint buildFootprint(
       EncodedPlan encodedPlan, int handle, boolean hasNetworkZone, boolean hasForeignZone) {
     mayHaveForeignZone = hasForeignZone;
+    mayHaveNetworkZone = hasNetworkZone;
     PlanCodec.Effects plan = PlanCodec.decodeEffects(encodedPlan.content(), groups);
     hasRules = !plan.constraints().isEmpty() || encodedPlan.id().isChange();
     for (int index = 0, group = 0; index < groups.getReservationCount(); index++) {
-      addReservation(index, group, hasForeignZone && !hasNetworkZone);
+      addReservation(index, group);
       group = groups.getEndGroup(index);
     }
     if (hasNetworkZone) {
@@ -138,11 +140,13 @@ public final class FootprintBuilder {
     return isLastZoneOwn;
   }
 
-  /**
-   * Adds a reservation of {@link #groups}. Other partitions' cells are omitted only on request,
-   * because they can lie in corridors of this one.
-   */
-  private void addReservation(int index, int firstGroup, boolean omitsForeignTiles) {
+  /** Another partition's cells can lie in corridors of this one. */
+  private boolean isNeededTile(long tile) {
+    return isOwnTile(tile) || (mayHaveNetworkZone && corridors.mayHaveRow(tile));
+  }
+
+  /** Adds a reservation of {@link #groups}. */
+  private void addReservation(int index, int firstGroup) {
     long slot = airspace.getStartSlot(groups.getStartSeconds(index));
     long endSlot = airspace.getEndSlot(groups.getEndSeconds(index));
     long layerMask = groups.getLayerMask(index);
@@ -156,7 +160,7 @@ public final class FootprintBuilder {
         || (layerMask & ~LayerSlots.getLayerMask(band)) != 0
         || !tiles.hasFullTiles()) {
       for (int group = firstGroup; group < endGroup; group++) {
-        addGroup(group, layerMask, slot, endSlot, omitsForeignTiles);
+        addGroup(group, layerMask, slot, endSlot);
       }
       return;
     }
@@ -169,24 +173,23 @@ public final class FootprintBuilder {
     int group = firstGroup;
     do {
       long tile = groups.getPrefix(group);
-      if (!omitsForeignTiles || isOwnTile(tile)) {
+      if (isNeededTile(tile)) {
         builder.addBox(tile, band, period, shape | Tiles.getGroupMask(groups.getMask(group)));
       }
     } while (++group != endGroup);
   }
 
-  private void addGroup(
-      int group, long layerMask, long startSlot, long endSlot, boolean omitsForeignTiles) {
+  private void addGroup(int group, long layerMask, long startSlot, long endSlot) {
     long prefix = groups.getPrefix(group);
     if (tiles.hasFullTiles()) {
-      if (!omitsForeignTiles || isOwnTile(prefix)) {
+      if (isNeededTile(prefix)) {
         addCells(prefix, Tiles.getGroupMask(groups.getMask(group)), layerMask, startSlot, endSlot);
       }
       return;
     }
     for (long rest = groups.getMask(group); rest != 0; rest &= rest - 1) {
       long path = prefix << CellGroups.GROUP_BITS | Long.numberOfTrailingZeros(rest);
-      if (!omitsForeignTiles || isOwnTile(tiles.getPathTile(path))) {
+      if (isNeededTile(tiles.getPathTile(path))) {
         addCells(tiles.getPathTile(path), tiles.getPathBit(path), layerMask, startSlot, endSlot);
       }
     }

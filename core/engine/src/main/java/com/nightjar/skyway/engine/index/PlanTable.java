@@ -116,8 +116,17 @@ public final class PlanTable {
   /** Loads what lookups of {@code ids} read first, so that their cache misses overlap. */
   public void prefetchIds(List<PlanId> ids) {
     for (int index = 0; index < ids.size(); index++) {
-      idTable.prefetchHash(ids.get(index).hashHigh());
+      prefetchId(ids.get(index));
     }
+    arena.flushPrefetches();
+  }
+
+  /** Queues what a lookup of {@code id} reads first, for {@link #flushPrefetches}. */
+  public void prefetchId(PlanId id) {
+    idTable.prefetchHash(id.hashHigh());
+  }
+
+  public void flushPrefetches() {
     arena.flushPrefetches();
   }
 

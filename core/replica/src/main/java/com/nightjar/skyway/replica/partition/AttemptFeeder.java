@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
-import org.agrona.collections.Long2ObjectHashMap;
 
 /** Turns the entries of the streams into attempts of the engine. */
 final class AttemptFeeder {
@@ -27,8 +26,7 @@ final class AttemptFeeder {
   private final PendingSubmissions submissions;
   private final GenerationGate gate;
 
-  /** The entries that are neither committed nor discarded. */
-  private final Long2ObjectHashMap<Attempt> entriesById = new Long2ObjectHashMap<>();
+  private final OpenEntries openEntries = new OpenEntries();
 
   /** The commits of the present batch of events. */
   private final List<Attempt> newCommits = new ArrayList<>();
@@ -76,13 +74,13 @@ final class AttemptFeeder {
   /** Adds an attempt, unless the store already covers the entry's position. */
   void addEntry(StreamEvent.EntrySeen entry) {
     if (entry.position() > engine.getAppendPosition()) {
-      entriesById.put(entry.entryId(), addAttempt(entry.position(), entry.payload()));
+      openEntries.addEntry(entry.entryId(), addAttempt(entry.position(), entry.payload()));
     }
   }
 
   /** Records a commit, which {@link #releaseCommits} passes on. */
   void commitEntry(long entryId) {
-    Attempt attempt = entriesById.remove(entryId);
+    Attempt attempt = openEntries.removeEntry(entryId);
     if (attempt != null) {
       newCommits.add(attempt);
     }
@@ -150,7 +148,7 @@ final class AttemptFeeder {
   }
 
   void discardEntry(long entryId) {
-    Attempt attempt = entriesById.remove(entryId);
+    Attempt attempt = openEntries.removeEntry(entryId);
     // The log also discards the committed entries that a snapshot has deferred.
     if (attempt != null && !attempt.isDeferred()) {
       engine.voidAttempt(attempt);
@@ -158,13 +156,14 @@ final class AttemptFeeder {
   }
 
   private Attempt addAttempt(long position, EntryPayload payload) {
-    int[] partitions = shardMap.listPartitions(payload.zones());
-    boolean isShared = partitions.length > 1;
+    boolean isShared =
+        payload.zones().length > 0
+            && shardMap.findOnlyPartition(payload.zones()) == ShardMap.NO_PARTITION;
     gate.addAttempt(position, payload.plan());
     backlog.addEntry(position, payload.plan().content().length);
     Attempt attempt = engine.addAttempt(position, payload.plan(), payload.zones(), isShared);
     if (isShared) {
-      votes.addAttempt(attempt, partitions, payload.partNodes());
+      votes.addAttempt(attempt, shardMap.listPartitions(payload.zones()), payload.partNodes());
     }
     return attempt;
   }

@@ -224,14 +224,18 @@ final class EventPublisher implements ReplicationListener<EventPublisher.EntryHa
     if (queues.size() == 1) {
       return queues;
     }
-    int[] partitions = shardMap.listPartitions(zones);
-    if (partitions.length == 1) {
-      return queues.get(layout.getLocalIndex(partitions[0])).singleton;
+    int onlyPartition = shardMap.findOnlyPartition(zones);
+    if (onlyPartition != ShardMap.NO_PARTITION) {
+      return queues.get(layout.getLocalIndex(onlyPartition)).singleton;
     }
-    return Arrays.stream(partitions)
-        .filter(layout::isLocal)
-        .mapToObj(partition -> queues.get(layout.getLocalIndex(partition)))
-        .toList();
+    int[] partitions = shardMap.listPartitions(zones);
+    List<EventQueue> selected = new ArrayList<>(partitions.length);
+    for (int partition : partitions) {
+      if (layout.isLocal(partition)) {
+        selected.add(queues.get(layout.getLocalIndex(partition)));
+      }
+    }
+    return selected;
   }
 
   /** Unlike a malformed message, an entry cannot be dropped, so the error stops the node. */

@@ -282,11 +282,19 @@ public final class Worker {
 
   private void receiveEvents(WorkerMessage.StreamEvents batch) {
     // Watermarks alone do not wake the thread, so their wait shows no load.
-    if (batch.postedMicros() < oldestEntryMicros
-        && batch.events().stream().anyMatch(StreamEvent.EntrySeen.class::isInstance)) {
+    if (batch.postedMicros() < oldestEntryMicros && containsEntry(batch.events())) {
       oldestEntryMicros = batch.postedMicros();
     }
     getPartition(batch.partition()).receiveEvents(batch.events(), batch.postedMicros());
+  }
+
+  private static boolean containsEntry(List<StreamEvent> events) {
+    for (int index = 0; index < events.size(); index++) {
+      if (events.get(index) instanceof StreamEvent.EntrySeen) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void handlePeerMessage(int senderNode, PeerMessage message) {

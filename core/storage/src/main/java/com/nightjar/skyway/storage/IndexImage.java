@@ -14,9 +14,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.agrona.CloseHelper;
@@ -49,31 +47,36 @@ final class IndexImage implements Closeable {
     long firstPosition = Long.MAX_VALUE;
 
     long wordCount;
+
+    /** The words by their record's end, in units of {@link #END_INTERVAL_SECONDS}. */
+    final Long2LongCounterMap wordCountByEnd = new Long2LongCounterMap(0);
+
+    /** The words that end before {@link #countedEnd}. */
     long endedWordCount;
 
-    /** The other words by their record's end, in units of {@link #END_INTERVAL_SECONDS}. */
-    final NavigableMap<Long, Long> wordCountByEnd = new TreeMap<>();
+    long countedEnd = Long.MIN_VALUE;
 
     boolean hasMostlyEnded(long minEndSeconds) {
-      Map<Long, Long> ended = wordCountByEnd.headMap(minEndSeconds / END_INTERVAL_SECONDS);
-      endedWordCount += ended.values().stream().mapToLong(Long::longValue).sum();
-      ended.clear();
+      if (minEndSeconds / END_INTERVAL_SECONDS != countedEnd) {
+        countedEnd = minEndSeconds / END_INTERVAL_SECONDS;
+        endedWordCount = 0;
+        wordCountByEnd.forEach((end, count) -> endedWordCount += end < countedEnd ? count : 0);
+      }
       return (wordCount - endedWordCount) * WORDS_PER_LIVE_WORD <= wordCount;
     }
 
     void addChunk(ImageChunk chunk) {
       long[] words = chunk.words();
-      Long2LongCounterMap addedCountByEnd = new Long2LongCounterMap(0);
       for (int offset = chunk.startOffset();
           offset < chunk.endOffset();
           offset = IndexRecords.getEndOffset(words, offset)) {
         firstPosition = Math.min(firstPosition, IndexRecords.getPosition(words, offset));
-        addedCountByEnd.addAndGet(
+        wordCountByEnd.addAndGet(
             IndexRecords.getLatestEndSeconds(words, offset) / END_INTERVAL_SECONDS,
             IndexRecords.getEndOffset(words, offset) - offset);
       }
-      addedCountByEnd.forEach((end, count) -> wordCountByEnd.merge(end, count, Long::sum));
       wordCount += chunk.endOffset() - chunk.startOffset();
+      countedEnd = Long.MIN_VALUE;
     }
   }
 

@@ -417,9 +417,8 @@ final class PlanIndex implements AutoCloseable {
   }
 
   private static void writeTerms(Postings postings, SstFileWriter table) throws RocksDBException {
-    for (Postings.PostingList list : postings.encodeLists()) {
-      table.put(createKey(TERM_TAG, list.key(), list.firstPosition()), list.differences());
-    }
+    postings.visitLists(list ->
+        table.put(createKey(TERM_TAG, list.key(), list.firstPosition()), list.differences()));
   }
 
   private static void visitPostings(

@@ -26,6 +26,7 @@ final class PostingCollector {
     ReplacementTable replacements = batch.getReplacements();
     Postings postings =
         new Postings(
+            batch.getPlanCount(),
             target -> recentOperators.findKey(replacements.findTargetPosition(target)),
             target -> findTarget(target, replacements.findTargetPosition(target)));
     PlanRows rows = batch.getRows();
@@ -78,7 +79,7 @@ final class PostingCollector {
       LoggerFactory.getLogger(DiskPlanStore.class)
           .info("Indexing the plans in {}: block {} of {}", directory, start, blockCount);
       long end = Math.min(blockCount, start + BLOCKS_PER_MIGRATION_TABLE);
-      Postings postings = new Postings(_ -> 0, store::findPlanById);
+      Postings postings = new Postings(0, _ -> 0, store::findPlanById);
       for (long blockIndex = start; blockIndex < end; blockIndex++) {
         blocks
             .readBlock(blockIndex)

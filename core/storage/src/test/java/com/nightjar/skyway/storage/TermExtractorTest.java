@@ -67,7 +67,7 @@ class TermExtractorTest {
     ShardMap shardMap = ShardMap.createHashed(1, TestPlans.AIRSPACE);
     MemoryPlanStore store = new MemoryPlanStore(shardMap, 0);
     PlanBatch batch = new PlanBatch(shardMap, 0, 0, StateSummary.EMPTY);
-    Postings expectedPostings = new Postings(_ -> 0, store::findPlanById);
+    Postings expectedPostings = new Postings(0, _ -> 0, store::findPlanById);
     List<DecidedPlan> targets = new ArrayList<>();
     for (int position = 1; position <= 500; position++) {
       List<Reservation> reservations = new ArrayList<>();
@@ -108,12 +108,14 @@ class TermExtractorTest {
     }
     store.advanceThrough(500);
 
-    List<Postings.PostingList> lists =
-        new PostingCollector(store)
-            .collectPostings(batch.splitAt(500, new BatchBuffers()).lower())
-            .encodeLists();
+    List<Postings.PostingList> lists = new ArrayList<>();
+    new PostingCollector(store)
+        .collectPostings(batch.splitAt(500, new BatchBuffers()).lower())
+        .visitLists(lists::add);
+    List<Postings.PostingList> expectedLists = new ArrayList<>();
+    expectedPostings.visitLists(expectedLists::add);
 
-    assertThat(lists).usingRecursiveComparison().isEqualTo(expectedPostings.encodeLists());
+    assertThat(lists).usingRecursiveComparison().isEqualTo(expectedLists);
     assertThat(lists)
         .extracting(Postings.PostingList::key)
         .contains(IndexTerm.ofOperator(operator).key(), IndexTerm.ofWithdrawal(operator).key());

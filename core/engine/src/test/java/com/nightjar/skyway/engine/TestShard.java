@@ -7,14 +7,18 @@ import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.Evidence;
 import com.nightjar.skyway.model.IndexLoader;
 import com.nightjar.skyway.model.IndexRecords;
+import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanHistory;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Replacement;
+import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Verdict;
+import com.nightjar.skyway.model.ZoneDays;
+import com.nightjar.skyway.model.Zones;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -142,6 +146,29 @@ class TestShard implements EngineListener, PlanHistory {
   @Override
   public void addIndexRecord(long[] words) {
     recordByPosition.put(IndexRecords.getPosition(words, 0), words);
+  }
+
+  @Override
+  public void addZoneDays(long[] zoneDays) {
+    DecidedPlan plan = appliedPlans.lastEntry().getValue();
+    Plan decoded = plan.plan().decodePlan();
+    assertThat(plan.verdict()).isEqualTo(Verdict.ADMITTED);
+    assertThat(decoded.constraints().isEmpty() && !plan.getId().isChange()).isTrue();
+    Set<List<Long>> expected = new HashSet<>();
+    for (Reservation reservation : decoded.reservations()) {
+      for (long day = reservation.window().getStartSeconds() / ZoneDays.DAY_SECONDS;
+          day * ZoneDays.DAY_SECONDS < reservation.window().getEndSeconds();
+          day++) {
+        for (long zone : Zones.listCellZones(reservation.cells())) {
+          expected.add(List.of(zone, day));
+        }
+      }
+    }
+    Set<List<Long>> actual = new HashSet<>();
+    for (long zoneDay : zoneDays) {
+      actual.add(List.of((long) ZoneDays.getZone(zoneDay), ZoneDays.getDay(zoneDay)));
+    }
+    assertThat(actual).isEqualTo(expected);
   }
 
   @Override

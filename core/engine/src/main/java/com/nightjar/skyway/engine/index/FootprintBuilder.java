@@ -24,6 +24,9 @@ public final class FootprintBuilder {
   /** Bounds the memory of a waiting attempt. A store decodes a plan that has more. */
   private static final int MAX_ZONE_DAY_COUNT = 32;
 
+  /** Bounds the search for the zone days of a large plan. */
+  private static final int MAX_SEARCHED_GROUP_COUNT = 256;
+
   private final CellGroups groups = new CellGroups();
   private final long[] zoneDays = new long[MAX_ZONE_DAY_COUNT];
   private final LongConsumer zoneDayCollector = this::addZoneDay;
@@ -116,7 +119,7 @@ public final class FootprintBuilder {
    * that plan has a constraint, changes the configuration or is large.
    */
   public long @Nullable [] listZoneDays() {
-    if (hasRules || groups.getGroupCount() > MAX_ZONE_DAY_COUNT * MAX_ZONE_DAY_COUNT) {
+    if (hasRules || groups.getGroupCount() > MAX_SEARCHED_GROUP_COUNT) {
       return null;
     }
     zoneDayCount = 0;

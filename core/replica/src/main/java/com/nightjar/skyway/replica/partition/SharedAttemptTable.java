@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Shared attempts by key, and in unsorted groups of nearby positions, which are far fewer. */
 final class SharedAttemptTable {
-  private static final long GROUP_WIDTH = Positions.createPosition(16_384, 0);
+  private static final long GROUP_WIDTH = Positions.createPosition(4_096, 0);
 
   private final Map<AttemptKey, SharedAttempt> attemptByKey = new HashMap<>();
   private final TreeMap<Long, List<SharedAttempt>> groupByIndex = new TreeMap<>();

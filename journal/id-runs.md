@@ -63,4 +63,4 @@ The engine has just decoded a plan when it indexes it. If the plan has only rese
 A plan without a hint is decoded as before, so a restore needs nothing new. The store's threads went from 2.80 to 1.92 µs a plan, and the hint costs the deciding thread 0.1 µs.
 
 Reading the zones from the index records would have cost that thread nothing. But a record has only its partition's tiles, and periods instead of days, so the keys would have differed.
-Decoding the other plans, mostly amendments and flights between metros, is still a third of the store's time.
+Decoding the other plans, mostly amendments and flights between metros, is still a third of the store's time. [A list of zones and days](replica-omissions.md) later replaced the word.

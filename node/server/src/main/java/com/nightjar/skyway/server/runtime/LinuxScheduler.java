@@ -26,7 +26,6 @@ public final class LinuxScheduler {
   static final long SHORT_SLICE_NANOS = 300_000;
   private static final long DEFAULT_SLICE = 0;
   private static final int BACKGROUND_NICE_INCREMENT = 5;
-  private static final int BATCH_NICE_INCREMENT = 10;
   private static final int SCHED_BATCH = 3;
   private static final long CALLING_THREAD = 0;
 
@@ -49,9 +48,9 @@ public final class LinuxScheduler {
     setAttributes(CALLING_THREAD, false, DEFAULT_SLICE, BACKGROUND_NICE_INCREMENT);
   }
 
-  /** Gives the thread {@code threadId} a tenth of the usual share. A repetition has no effect. */
-  static void markBatch(long threadId) {
-    setAttributes(threadId, true, DEFAULT_SLICE, BATCH_NICE_INCREMENT);
+  /** Keeps the thread {@code threadId} from preempting others. A repetition has no effect. */
+  static void markBatch(long threadId, int niceIncrement) {
+    setAttributes(threadId, true, DEFAULT_SLICE, niceIncrement);
   }
 
   private static void setAttributes(

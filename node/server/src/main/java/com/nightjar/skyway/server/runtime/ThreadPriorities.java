@@ -17,8 +17,18 @@ import org.slf4j.LoggerFactory;
  */
 public final class ThreadPriorities {
   /** Linux keeps the first 15 characters of a thread's name. */
-  private static final Pattern BACKGROUND_NAMES =
-      Pattern.compile("C2 CompilerThre|G1 Conc#\\d+|rocksdb:low|store");
+  private static final Pattern JVM_NAMES = Pattern.compile("C2 CompilerThre|G1 Conc#\\d+");
+
+  /** A tenth of the usual weight. */
+  private static final int JVM_NICE_INCREMENT = 10;
+
+  private static final Pattern STORE_NAMES = Pattern.compile("rocksdb:low|store");
+
+  /**
+   * Half of the usual weight. The store needs a tenth of a node's CPU time, also on a full
+   * processor beside four other threads. See journal/bug-store-thread-starves.md.
+   */
+  private static final int STORE_NICE_INCREMENT = 3;
 
   private static final long SCAN_INTERVAL_SECONDS = 2;
 
@@ -37,8 +47,10 @@ public final class ThreadPriorities {
   static void setPriority(Path task) throws IOException {
     String name = Files.readString(task.resolve("comm")).strip();
     long threadId = Long.parseLong(task.getFileName().toString());
-    if (BACKGROUND_NAMES.matcher(name).matches()) {
-      LinuxScheduler.markBatch(threadId);
+    if (JVM_NAMES.matcher(name).matches()) {
+      LinuxScheduler.markBatch(threadId, JVM_NICE_INCREMENT);
+    } else if (STORE_NAMES.matcher(name).matches()) {
+      LinuxScheduler.markBatch(threadId, STORE_NICE_INCREMENT);
     } else if (name.startsWith("GC Thread") || name.equals("VM Thread")) {
       LinuxScheduler.setTimeSlice(threadId, LinuxScheduler.SHORT_SLICE_NANOS);
     }

@@ -15,7 +15,7 @@ final class ThreadPrioritiesTest {
   private static final int MAX_NICE = 19;
 
   @ParameterizedTest
-  @CsvSource({"store, 10", "protocol, 0"})
+  @CsvSource({"C2 CompilerThread0, 10", "store, 3", "step-0, 0"})
   void lowersOnlyBackgroundThreadsAndOnlyOnce(String name, int increment) throws Exception {
     FutureTask<Integer> nice =
         new FutureTask<>(() -> {

@@ -93,6 +93,7 @@ public final class StepScheduler {
   private final List<StepThread> threads = new ArrayList<>();
   private int runningCount;
   private boolean isStopping;
+  private @Nullable Thread timerThread;
 
   private volatile long timerNanos = NO_TIME;
   private volatile boolean isWakeupPending;
@@ -131,7 +132,8 @@ public final class StepScheduler {
       long nowNanos = System.nanoTime();
       boolean isUnattended = findNextTask(nowNanos) != null && runningCount == 0;
       // Under the lock, because stopThreads closes the descriptor.
-      if (!isStopping && (isUnattended ? requestWakeup() : scheduleWakeup(nowNanos))) {
+      if (!isStopping
+          && (isUnattended ? requestWakeup() : scheduleWakeup(nowNanos, /* willSleep= */ false))) {
         poller.wakeThread();
       }
     }
@@ -205,7 +207,7 @@ public final class StepScheduler {
         if (state != null) {
           startStep(state, thread);
         }
-        needsThread = isLastRound || scheduleWakeup(nowNanos);
+        needsThread = isLastRound || scheduleWakeup(nowNanos, /* willSleep= */ state == null);
       }
       if (needsThread) {
         poller.wakeThread();
@@ -273,7 +275,7 @@ public final class StepScheduler {
   }
 
   /** Sets the timer for the next thread, or returns true if the caller must wake one now. */
-  private boolean scheduleWakeup(long nowNanos) {
+  private boolean scheduleWakeup(long nowNanos, boolean willSleep) {
     long wakeupNanos = nowNanos + MAX_SLEEP_NANOS;
     for (int index = 0; index < tasks.size(); index++) {
       TaskState state = tasks.get(index);
@@ -284,8 +286,12 @@ public final class StepScheduler {
     if (wakeupNanos - nowNanos <= 0) {
       return requestWakeup();
     }
-    if (wakeupNanos != timerNanos) {
+    // The timer interrupts the processor that set it, and the thread that slept last gets the
+    // event.
+    // If that thread slept elsewhere, two halted processors would wake in series.
+    if (wakeupNanos != timerNanos || (willSleep && !Thread.currentThread().equals(timerThread))) {
       timerNanos = wakeupNanos;
+      timerThread = Thread.currentThread();
       poller.setTimer(wakeupNanos - nowNanos);
     }
     return false;

@@ -58,7 +58,7 @@ class Machine:
         conditions = {
             "JVM paused for a third": paused_micros > max(0, phase.end - phase.start) / 3,
             "0.8 cores stolen": (last["ticks"][7] - first["ticks"][7]) / 100 / seconds > 0.8,
-            "0.8 cores runnable": get_cores(("api", "partition", "protocol", "log"), 1) > 0.8,
+            "0.8 cores runnable": get_cores(("step", "api", "partition", "protocol", "log"), 1) > 0.8,
             "compiling on 0.3 cores": get_cores(("C1", "C2"), 0) > 0.3,
             "store on 0.3 cores": get_cores(("store",), 0) > 0.3,
         }

@@ -3,9 +3,9 @@ package com.nightjar.skyway.replica;
 import java.util.Objects;
 
 /**
- * Assigns a node's partitions to workers, each of which is one thread. Worker {@link
- * #NETWORK_WORKER} also handles the messages that concern the whole node. The last worker has no
- * partition, and coordinates the reads of several.
+ * Assigns a node's partitions to workers, each of which is one task. Worker {@link #NETWORK_WORKER}
+ * also handles the messages that concern the whole node. The last worker has no partition, and
+ * coordinates the reads of several.
  */
 public final class WorkerLayout {
   public static final int NETWORK_WORKER = 0;

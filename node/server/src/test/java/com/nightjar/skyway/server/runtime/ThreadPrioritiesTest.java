@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 final class ThreadPrioritiesTest {
   private static final Path OWN_TASK = Path.of("/proc/thread-self");
-  private static final int NICE_FIELD_INDEX = 18;
+  private static final int NICE_FIELD_INDEX = 16;
   private static final int MAX_NICE = 19;
 
   @ParameterizedTest
@@ -29,7 +29,9 @@ final class ThreadPrioritiesTest {
   }
 
   private static int readNice() throws IOException {
+    // The fields follow the thread's name, which may contain spaces.
+    String stat = Files.readString(OWN_TASK.resolve("stat"));
     return Integer.parseInt(
-        Files.readString(OWN_TASK.resolve("stat")).split(" ", -1)[NICE_FIELD_INDEX]);
+        stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1)[NICE_FIELD_INDEX]);
   }
 }

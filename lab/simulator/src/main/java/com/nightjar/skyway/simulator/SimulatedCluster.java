@@ -34,7 +34,7 @@ final class SimulatedCluster {
   private final Set<Long> sentHashes = new HashSet<>();
 
   private SimulatedGeneration generation;
-  private ClusterVersion version = ClusterVersion.LATEST;
+  private ClusterVersion version;
   private int rebootPercent = 100;
   private long handoverCount;
   private long skippedMicros;
@@ -43,6 +43,7 @@ final class SimulatedCluster {
 
   SimulatedCluster(SimulationConfig config) {
     this.config = config;
+    version = config.selectVersion();
     random = new SplittableRandom(~config.seed());
     rebootRandom = new SplittableRandom(config.seed()).split();
     network = new SimulatedNetwork(loop, random);

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.simulator;
 
+import com.nightjar.skyway.model.ClusterVersion;
 import java.util.SplittableRandom;
 
 /**
@@ -40,6 +41,11 @@ public record SimulationConfig(
    */
   boolean hasPacketLinks() {
     return faultMicros > 0 && seed % 8 == 5;
+  }
+
+  /** Some seeds run as a cluster does between an upgrade and its finalization. */
+  ClusterVersion selectVersion() {
+    return faultMicros > 0 && seed % 8 == 6 ? ClusterVersion.V5 : ClusterVersion.LATEST;
   }
 
   /** Returns the same shape with an independent random stream. */

@@ -16,12 +16,14 @@ import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.replica.Acknowledgement;
+import com.nightjar.skyway.replica.MemoryLevel;
 import com.nightjar.skyway.replica.MessageCategory;
 import com.nightjar.skyway.replica.PlanFilter;
 import com.nightjar.skyway.replica.PlanPage;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadResult;
 import com.nightjar.skyway.replica.Submission;
+import com.nightjar.skyway.replica.status.StatusRegistry;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -145,6 +147,24 @@ final class LimitScheduleTest {
   }
 
   @Test
+  void decidesIndependentPlanBesideManySmallPendingOnes() {
+    sendUndecidablePlan();
+    for (int index = 1; index <= 50_000; index++) {
+      Plan dependent = script.createFlight(3, script.getCell(0));
+      script.simulator.getHistory().submitPlan(node, dependent, Positions.ORIGIN, 0, _ -> {});
+      if (index % 1_000 == 0) {
+        script.loop.runFor(SECOND_MICROS / 20);
+      }
+    }
+    assertThat(script.simulator.getHistory().getSubmissions().getLast().error).isNull();
+
+    Reservation otherLayer =
+        new Reservation(CellSet.of(script.getCell(0)), 0b10, ScriptedCluster.WINDOW);
+    Plan independent = script.createPlan(1, List.of(otherLayer), List.of());
+    assertThat(script.awaitStatus(script.sendPlan(node, independent))).isEqualTo(Status.ADMITTED);
+  }
+
+  @Test
   void refusesCrossingPlansThatWaitOutsideTheirHomeBeforeTheyStopShard() {
     ScriptedCluster three = new ScriptedCluster(1, 3);
     SimulatedNode home = three.getNode(0, 0);
@@ -191,6 +211,32 @@ final class LimitScheduleTest {
     assertThat(three.awaitStatus(three.sendPlan(home, independent))).isEqualTo(Status.ADMITTED);
   }
 
+  /** One node gets no votes and no snapshots, and so defers the plans that its group decides. */
+  @Test
+  void refusesNothingForDeferralsOfOneNode() {
+    ScriptedCluster three = new ScriptedCluster(3, 2);
+    three.connectShards();
+    SimulatedNode deferringNode = three.getNode(1, 0);
+    three
+        .cluster
+        .getNetwork()
+        .setFilter((_, receiver, category) ->
+            receiver == deferringNode.getIndex()
+                && category != MessageCategory.LIVE
+                && category != MessageCategory.BULK);
+    List<Reservation> reservations = new ArrayList<>(createReservations(three.getCell(1), 100_000));
+    reservations.addAll(createReservations(three.getCell(0), 1));
+    StatusRegistry registry = deferringNode.getProcess().getRegistry();
+    while (registry.getOwnDeferralLevel() == MemoryLevel.NORMAL) {
+      three.awaitResult(
+          three.sendPlan(three.getNode(0, 1), three.createPlan(4, reservations, List.of())));
+    }
+    three.loop.runFor(SECOND_MICROS);
+
+    assertThat(three.cluster.getNodes())
+        .allMatch(each -> each.getProcess().getRegistry().getDeferralLevels().levels().isEmpty());
+  }
+
   @Test
   void refusesCrossingPlansOfEveryHomeOnceTooManyWaitInOneShard() {
     ScriptedCluster four = new ScriptedCluster(1, 4);
@@ -223,6 +269,7 @@ final class LimitScheduleTest {
             List.of());
     assertThat(four.awaitStatus(four.sendPlan(four.getNode(2, 0), independent)))
         .isEqualTo(Status.ADMITTED);
+    assertThat(submitCrossingPlan(four, 1, 1, independent.reservations())).isNull();
   }
 
   /**

@@ -1,76 +1,224 @@
 package com.nightjar.skyway.simulator;
 
 import static com.nightjar.skyway.simulator.ScriptedCluster.SECOND_MICROS;
+import static com.nightjar.skyway.simulator.ShardLoad.assertVerdictWithin;
+import static com.nightjar.skyway.simulator.ShardLoad.getLatencyMicros;
+import static com.nightjar.skyway.simulator.ShardLoad.setCostFactor;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.ClusterVersion;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
-import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
-import com.nightjar.skyway.model.Reservation;
-import com.nightjar.skyway.model.Status;
-import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.replica.Acknowledgement;
 import com.nightjar.skyway.replica.Submission;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** One shard sends another 1,000 parts a second. At a cost factor of 100 they need one thread. */
+/** See {@link ShardLoad}. */
 final class OverloadedShardTest {
-  private static final long PLAN_INTERVAL_MICROS = 1_000;
-
+  /** At version 6, plans first wait as for a stall, so only later refusals come at once. */
   @ParameterizedTest
-  @CsvSource({"3, 125", "3, 300", "6, 200"})
-  void decidesNearCapacityAndRefusesExcessAtOnce(int regionCount, int costFactor) {
-    CrossingLoad load = new CrossingLoad(regionCount);
+  @CsvSource({
+    "3, 125, V5, 0",
+    "3, 300, V5, 0",
+    "6, 200, V5, 0",
+    "3, 125, V6, 4000",
+    "3, 300, V6, 1000",
+    "6, 200, V6, 1500"
+  })
+  void decidesNearCapacityAndRefusesExcessAtOnce(
+      int regionCount, int costFactor, ClusterVersion version, int onsetPlanCount) {
+    ShardLoad load = new ShardLoad(regionCount, 2, version);
     setCostFactor(load.partNodes, costFactor);
 
     var exchanges = load.sendPlans(6_000);
     load.awaitResponses(exchanges);
 
-    assertThat(exchanges)
-        .filteredOn(exchange -> exchange.error != null)
-        .isNotEmpty()
-        .allSatisfy(exchange -> {
-          assertThat(Objects.requireNonNull(exchange.error).getCode())
-              .isEqualTo(ErrorCode.OVERLOADED);
-          assertThat(exchange.receiveMicros - exchange.sendMicros).isLessThan(10_000);
-        });
-    assertThat(exchanges)
-        .filteredOn(exchange -> exchange.error == null)
-        .hasSizeGreaterThan(exchanges.size() * 95 / costFactor)
-        .allSatisfy(exchange -> assertVerdictWithin(exchange, SECOND_MICROS));
-    assertThat(load.home.getProcess().getStatus().counters().get("vote_requests")).isLessThan(100);
-    setCostFactor(load.partNodes, 0);
-    load.script.loop.runFor(SECOND_MICROS / 2);
-    load.assertAllDecided(load.sendPlans(200));
+    assertOnlyRefusalsWithin(exchanges, SECOND_MICROS);
+    assertThat(exchanges.subList(onsetPlanCount, exchanges.size()))
+        .filteredOn(exchange -> exchange.error != null && getLatencyMicros(exchange) >= 10_000)
+        .hasSizeLessThanOrEqualTo(version == ClusterVersion.V5 ? 0 : 20);
+    assertVerdicts(exchanges, exchanges.size() * 95 / costFactor, SECOND_MICROS);
+    assertThat(load.sumCounter("vote_requests")).isLessThan(100);
+    assertRecovery(load);
   }
 
-  /** Expects the known issue overloaded-shard-collapses. Each error should be an early 429. */
   @Test
-  void becomesUnavailableAfterSuddenEightfoldOverload() {
-    CrossingLoad load = new CrossingLoad(3);
+  void refusesOnlyWith429AfterSuddenEightfoldOverload() {
+    ShardLoad load = new ShardLoad(3, 2);
     setCostFactor(load.partNodes, 800);
 
     var exchanges = load.sendPlans(3_000);
+    load.awaitResponses(exchanges);
 
-    assertThat(exchanges)
-        .anyMatch(exchange ->
-            exchange.error != null && exchange.error.getCode() == ErrorCode.UNAVAILABLE);
-    setCostFactor(load.partNodes, 0);
-    load.script.loop.runFor(5 * SECOND_MICROS);
-    load.assertAllDecided(load.sendPlans(200));
+    assertOnlyRefusalsWithin(exchanges, SECOND_MICROS);
+    assertVerdicts(exchanges, exchanges.size() * 90 / 800, 3 * SECOND_MICROS / 2);
+    assertRecovery(load);
   }
 
   @Test
-  void decidesOtherShardsPlansAndCancellationsDuringOverload() {
-    CrossingLoad load = new CrossingLoad(3);
+  void refusesOnlyWith429AfterSuddenLossOfCpuTime() {
+    ShardLoad load = new ShardLoad(3, 2);
+    load.sendPlans(1_000);
+    setCostFactor(load.partNodes, 600);
+
+    var exchanges = load.sendPlans(3_000);
+    load.awaitResponses(exchanges);
+
+    assertOnlyRefusalsWithin(exchanges, SECOND_MICROS);
+    assertVerdicts(exchanges, exchanges.size() * 80 / 600, 3 * SECOND_MICROS / 2);
+    assertRecovery(load);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 12", "7, 4"})
+  void sharesCapacityAmongManySenders(int regionCount, int shardCount) {
+    ShardLoad load = new ShardLoad(regionCount, shardCount);
+    load.useAllSenders();
+    setCostFactor(load.partNodes, 200);
+    load.sendPlans(2_000);
+
+    var exchanges = load.sendPlans(3_000);
+    load.awaitResponses(exchanges);
+
+    assertOnlyRefusalsWithin(exchanges, SECOND_MICROS);
+    assertVerdicts(exchanges, exchanges.size() * 90 / 200, 600_000);
+    int[] verdictCounts = new int[load.senders.size()];
+    for (int index = 0; index < exchanges.size(); index++) {
+      verdictCounts[index % verdictCounts.length] += exchanges.get(index).error == null ? 1 : 0;
+    }
+    assertThat(Arrays.stream(verdictCounts))
+        .allMatch(count -> count > exchanges.size() / 4 / verdictCounts.length);
+    assertRecovery(load);
+  }
+
+  /** The failed nodes' regions must get their votes without more work for the other nodes. */
+  @ParameterizedTest
+  @CsvSource({"3, 12, 1", "5, 4, 2"})
+  void decidesNearCapacityWithSilentMinority(int regionCount, int shardCount, int silentCount) {
+    ShardLoad load = new ShardLoad(regionCount, shardCount);
+    load.useAllSenders();
+    setCostFactor(load.partNodes, 150);
+    var exchanges = load.sendPlans(1_000);
+
+    load.partNodes.subList(0, silentCount).forEach(SimulatedNode::crashNode);
+    exchanges.addAll(load.sendPlans(2_000));
+    long requestCount = load.sumCounter("vote_requests");
+    var laterExchanges = load.sendPlans(3_000);
+    exchanges.addAll(laterExchanges);
+    load.awaitResponses(exchanges);
+
+    assertOnlyRefusalsWithin(exchanges, SECOND_MICROS);
+    assertVerdicts(laterExchanges, laterExchanges.size() / 2, SECOND_MICROS);
+    assertThat(load.sumCounter("vote_requests") - requestCount).isLessThan(300);
+    assertRecovery(load);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 12", "5, 4"})
+  void decidesAllPlansSoonAfterCrashInNearlyFullShard(int regionCount, int shardCount) {
+    ShardLoad load = new ShardLoad(regionCount, shardCount);
+    load.useAllSenders();
+    setCostFactor(load.partNodes, 70);
+    load.sendPlans(1_000);
+
+    load.partNodes.getFirst().crashNode();
+    var earlyExchanges = load.sendPlans(2_500);
+    var exchanges = load.sendPlans(1_000);
+
+    load.assertAllDecided(exchanges);
+    assertVerdicts(earlyExchanges, earlyExchanges.size() * 3 / 4, SECOND_MICROS);
+  }
+
+  @Test
+  void leaksNoCreditsWhenGrantsAreLost() {
+    ShardLoad load = new ShardLoad(3, 2);
+    setCostFactor(load.partNodes, 200);
+    load.sendPlans(1_500);
+    int sender = load.senders.getFirst().getIndex();
+    load.script
+        .cluster
+        .getNetwork()
+        .setFilter((source, receiver, _) ->
+            receiver == sender
+                && load.script.cluster.getTopology().getShard(source) == 0
+                && load.script.loop.getNowMicros() / 100_000 % 2 == 0);
+    load.sendPlans(2_000);
+    load.script.cluster.getNetwork().setFilter((_, _, _) -> false);
+    load.sendPlans(1_500);
+
+    var exchanges = load.sendPlans(2_000);
+    load.awaitResponses(exchanges);
+
+    assertVerdicts(exchanges, exchanges.size() * 90 / 200, SECOND_MICROS);
+    assertRecovery(load);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void decidesNearCapacityAfterRestart(int restartedShard) {
+    ShardLoad load = new ShardLoad(3, 2);
+    setCostFactor(load.partNodes, 200);
+    load.sendPlans(1_500);
+
+    load.script.getNode(restartedShard, 0).restartNode();
+    load.sendPlans(3_000);
+    setCostFactor(load.partNodes, 200);
+    load.sendPlans(1_500);
+    var exchanges = load.sendPlans(2_000);
+    load.awaitResponses(exchanges);
+
+    assertOnlyRefusalsWithin(exchanges, SECOND_MICROS);
+    assertVerdicts(exchanges, exchanges.size() * 90 / 200, SECOND_MICROS);
+    assertRecovery(load);
+  }
+
+  @Test
+  void stampsFewPlansForSilentShard() {
+    ShardLoad load = new ShardLoad(3, 2);
+    load.sendPlans(1_000);
+
+    load.partNodes.forEach(SimulatedNode::crashNode);
+    var exchanges = load.sendPlans(1_500);
+    load.awaitResponses(exchanges);
+
+    assertThat(exchanges)
+        .filteredOn(
+            exchange -> Objects.requireNonNull(exchange.error).getCode() != ErrorCode.UNAVAILABLE)
+        .hasSizeLessThan(250);
+  }
+
+  @Test
+  void keepsLimitingWhenVersionIsFinalizedDuringOverload() {
+    ShardLoad load = new ShardLoad(3, 2, ClusterVersion.V5);
+    setCostFactor(load.partNodes, 200);
+    var exchanges = load.sendPlans(2_000);
+
+    for (SimulatedNode node : load.script.cluster.getNodes()) {
+      node.getProcess().getRegistry().publishClusterVersion(ClusterVersion.V6);
+      exchanges.addAll(load.sendPlans(100));
+    }
+    exchanges.addAll(load.sendPlans(2_000));
+    load.awaitResponses(exchanges);
+
+    assertOnlyRefusalsWithin(exchanges, SECOND_MICROS);
+    assertVerdicts(exchanges, exchanges.size() * 90 / 200, 3 * SECOND_MICROS / 2);
+    assertRecovery(load);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"V5", "V6"})
+  void decidesOtherShardsPlansAndCancellationsDuringOverload(ClusterVersion version) {
+    ShardLoad load = new ShardLoad(3, 2, version);
+    SimulatedNode home = load.senders.getFirst();
     var flights = load.sendPlans(20);
     load.awaitResponses(flights);
     setCostFactor(load.partNodes, 200);
@@ -79,9 +227,8 @@ final class OverloadedShardTest {
     List<History.Exchange<Submission, Acknowledgement>> localPlans = new ArrayList<>();
     List<History.Exchange<Submission, Acknowledgement>> cancellations = new ArrayList<>();
     for (var flight : flights) {
-      localPlans.add(load.script.sendPlan(load.home, load.createFlight(load.homeCell)));
-      PlanId id = Objects.requireNonNull(flight.result).id();
-      cancellations.add(load.script.sendPlan(load.home, load.script.createCancellation(id)));
+      localPlans.add(load.script.sendPlan(home, load.createLocalFlight(home)));
+      cancellations.add(load.script.sendPlan(home, createCancellation(load, flight)));
       load.sendPlans(50);
     }
 
@@ -90,10 +237,42 @@ final class OverloadedShardTest {
     assertThat(localPlans).allSatisfy(exchange -> assertVerdictWithin(exchange, 125_000));
   }
 
+  /** The other shard's nodes pass on the flights, so no admission control sees them. */
   @ParameterizedTest
-  @ValueSource(longs = {150_000, 400_000, 800_000})
-  void refusesNothingAfterStallOfWholeGroup(long stallMicros) {
-    CrossingLoad load = new CrossingLoad(3);
+  @EnumSource(names = {"V5", "V6"})
+  void decidesCancellationsOfShardThatItsOwnFlightsOverload(ClusterVersion version) {
+    ShardLoad load = new ShardLoad(3, 2, version);
+    SimulatedNode receiver = load.senders.getFirst();
+    SimulatedNode home = load.partNodes.getFirst();
+    List<History.Exchange<Submission, Acknowledgement>> flights = new ArrayList<>();
+    for (int index = 0; index < 20; index++) {
+      flights.add(load.script.sendPlan(receiver, load.createLocalFlight(home)));
+    }
+    load.awaitResponses(flights);
+    setCostFactor(load.partNodes, 200);
+
+    List<History.Exchange<Submission, Acknowledgement>> excess = new ArrayList<>();
+    List<History.Exchange<Submission, Acknowledgement>> cancellations = new ArrayList<>();
+    for (var flight : flights) {
+      for (int index = 0; index < 150; index++) {
+        excess.add(load.script.sendPlan(receiver, load.createLocalFlight(home)));
+        load.script.loop.runFor(ShardLoad.PLAN_INTERVAL_MICROS);
+      }
+      cancellations.add(load.script.sendPlan(receiver, createCancellation(load, flight)));
+    }
+
+    setCostFactor(load.partNodes, 0);
+    load.awaitResponses(excess);
+    assertThat(excess)
+        .anyMatch(
+            exchange -> exchange.error != null && exchange.error.getCode() == ErrorCode.OVERLOADED);
+    load.assertAllDecided(cancellations);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"150000, V5", "400000, V5", "800000, V5", "150000, V6", "400000, V6", "800000, V6"})
+  void refusesNothingAfterStallOfWholeGroup(long stallMicros, ClusterVersion version) {
+    ShardLoad load = new ShardLoad(3, 2, version);
     setCostFactor(load.partNodes, 20);
     var exchanges = load.sendPlans(500);
 
@@ -109,9 +288,10 @@ final class OverloadedShardTest {
     load.script.checkPromises();
   }
 
-  @Test
-  void refusesNothingForOneSlowNode() {
-    CrossingLoad load = new CrossingLoad(3);
+  @ParameterizedTest
+  @EnumSource(names = {"V5", "V6"})
+  void refusesNothingForOneSlowNode(ClusterVersion version) {
+    ShardLoad load = new ShardLoad(3, 2, version);
     List<SimulatedNode> slowNodes = load.partNodes.subList(0, 1);
     setCostFactor(slowNodes, 150);
 
@@ -121,69 +301,54 @@ final class OverloadedShardTest {
     load.assertAllDecided(exchanges);
   }
 
-  private static void setCostFactor(List<SimulatedNode> nodes, long costFactor) {
-    for (SimulatedNode node : nodes) {
-      node.getProcess().boundSteps();
-      node.getProcess().setCpuCostFactor(costFactor);
+  @Test
+  void decidesBurstOfIdleSenderPromptly() {
+    ShardLoad load = new ShardLoad(3, 2);
+    SimulatedNode home = load.senders.getFirst();
+    List<History.Exchange<Submission, Acknowledgement>> exchanges = new ArrayList<>();
+
+    for (int index = 0; index < 3_000; index++) {
+      exchanges.add(load.script.sendPlan(home, load.createCrossingFlight(home)));
     }
+
+    load.awaitResponses(exchanges);
+    assertThat(exchanges.subList(0, 64))
+        .allSatisfy(exchange -> assertVerdictWithin(exchange, 125_000));
+    assertThat(exchanges).allSatisfy(exchange -> assertVerdictWithin(exchange, 400_000));
   }
 
-  private static void assertVerdictWithin(
-      History.Exchange<Submission, Acknowledgement> exchange, long limitMicros) {
-    assertThat(exchange.error).isNull();
-    assertThat(Objects.requireNonNull(Objects.requireNonNull(exchange.result).verdict()).status())
-        .isEqualTo(Status.ADMITTED);
-    assertThat(exchange.receiveMicros - exchange.sendMicros).isLessThan(limitMicros);
+  private static Plan createCancellation(
+      ShardLoad load, History.Exchange<Submission, Acknowledgement> flight) {
+    PlanId id = Objects.requireNonNull(flight.result).id();
+    return load.script.createCancellation(id);
   }
 
-  /** Independent flights across both shards, which the first region's node of their home stamps. */
-  private static final class CrossingLoad {
-    final ScriptedCluster script;
-    final SimulatedNode home;
-    final long homeCell;
-    final List<SimulatedNode> partNodes;
-    private final long[] cells;
-    private long startSeconds = ScriptedCluster.WINDOW.getStartSeconds();
+  private static void assertOnlyRefusalsWithin(
+      List<History.Exchange<Submission, Acknowledgement>> exchanges, long limitMicros) {
+    assertThat(exchanges)
+        .filteredOn(exchange -> exchange.error != null)
+        .isNotEmpty()
+        .allSatisfy(exchange -> {
+          assertThat(Objects.requireNonNull(exchange.error).getCode())
+              .isEqualTo(ErrorCode.OVERLOADED);
+          assertThat(getLatencyMicros(exchange)).isLessThan(limitMicros);
+        });
+  }
 
-    CrossingLoad(int regionCount) {
-      script = new ScriptedCluster(regionCount, 2);
-      cells = new long[] {script.getCell(0), script.getCell(1)};
-      SmallAirspace airspace = script.cluster.getAirspace();
-      PlanId id = PlanCodec.encodePlan(script.createFlight(1, cells), airspace.getAirspace()).id();
-      int homeShard = airspace.getShardMap().getHomeShard(id);
-      home = script.getNode(homeShard, 0);
-      homeCell = cells[homeShard];
-      partNodes = script.cluster.listGroup(script.getNode(1 - homeShard, 0));
-      script.connectShards();
-    }
+  private static void assertVerdicts(
+      List<History.Exchange<Submission, Acknowledgement>> exchanges,
+      int minCount,
+      long limitMicros) {
+    assertThat(exchanges.stream().filter(exchange -> exchange.error == null).count())
+        .isGreaterThan(minCount);
+    exchanges.stream()
+        .filter(exchange -> exchange.error == null)
+        .forEach(exchange -> assertVerdictWithin(exchange, limitMicros));
+  }
 
-    Plan createFlight(long... flightCells) {
-      Window window = Window.ofSeconds(startSeconds, startSeconds + 60);
-      startSeconds += 60;
-      return script.createPlan(
-          1, List.of(new Reservation(CellSet.of(flightCells), 1, window)), List.of());
-    }
-
-    List<History.Exchange<Submission, Acknowledgement>> sendPlans(int count) {
-      List<History.Exchange<Submission, Acknowledgement>> exchanges = new ArrayList<>();
-      for (int index = 0; index < count; index++) {
-        exchanges.add(script.sendPlan(home, createFlight(cells)));
-        script.loop.runFor(PLAN_INTERVAL_MICROS);
-      }
-      return exchanges;
-    }
-
-    void awaitResponses(List<History.Exchange<Submission, Acknowledgement>> exchanges) {
-      script.loop.runUntil(
-          () -> exchanges.stream().allMatch(History.Exchange::isAnswered), 15 * SECOND_MICROS);
-    }
-
-    /** It also checks every promise, which ends the simulation. */
-    void assertAllDecided(List<History.Exchange<Submission, Acknowledgement>> exchanges) {
-      awaitResponses(exchanges);
-      assertThat(exchanges)
-          .allSatisfy(exchange -> assertVerdictWithin(exchange, 2 * SECOND_MICROS));
-      script.checkPromises();
-    }
+  private static void assertRecovery(ShardLoad load) {
+    setCostFactor(load.partNodes.stream().filter(node -> node.getProcess() != null).toList(), 0);
+    load.script.loop.runFor(SECOND_MICROS / 2);
+    load.assertAllDecided(load.sendPlans(200));
   }
 }

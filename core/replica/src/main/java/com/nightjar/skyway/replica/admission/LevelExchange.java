@@ -11,11 +11,15 @@ import com.nightjar.skyway.replica.peer.Outbox;
 import com.nightjar.skyway.replica.status.MemoryLevels;
 import com.nightjar.skyway.replica.status.StatusRegistry;
 import com.nightjar.skyway.replication.ReplicationStatus;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Spreads the levels of one resource to the nodes that admit plans for this shard. Entries reach a
@@ -99,6 +103,41 @@ public final class LevelExchange {
   /** Returns the levels other than NORMAL. */
   List<MemoryLevels.NodeLevel> listLevels() {
     return levelsByNode.values().stream().map(KnownLevel::level).toList();
+  }
+
+  /**
+   * Announces {@code ownLevel}, and returns the other shards' levels and that of this shard's
+   * majority. A minority at a higher level thus refuses nothing.
+   */
+  MemoryLevels exchangeByMajority(MemoryLevel ownLevel, long nowMicros) {
+    recordLevel(config.nodeIndex(), ownLevel);
+    List<MemoryLevels.NodeLevel> levels = new ArrayList<>(listLevels());
+    levels.removeIf(level -> level.node().shard() == config.getShard());
+    MemoryLevels.NodeLevel groupLevel = findMajorityLevel();
+    if (groupLevel != null) {
+      levels.addFirst(groupLevel);
+    }
+    // A node that is cut off from its group cannot speak for it.
+    announceLevels(
+        ownLevel,
+        groupLevel != null && registry.hasMajority() ? groupLevel.level() : MemoryLevel.NORMAL,
+        nowMicros);
+    return new MemoryLevels(levels);
+  }
+
+  /**
+   * Returns the highest level that no majority of the running nodes is below, with a node at it.
+   */
+  private MemoryLevels.@Nullable NodeLevel findMajorityLevel() {
+    return IntStream.range(0, config.getRegionCount())
+        .filter(registry.getReport()::isPeerTimely)
+        .map(config::getPeerNode)
+        .mapToObj(node -> new MemoryLevels.NodeLevel(topology.nodes().get(node), getLevel(node)))
+        .sorted(Comparator.comparing(MemoryLevels.NodeLevel::level))
+        .limit(config.getRegionCount() / 2 + 1)
+        .filter(level -> level.level() != MemoryLevel.NORMAL)
+        .max(Comparator.comparing(MemoryLevels.NodeLevel::level))
+        .orElse(null);
   }
 
   /** Sends each level when it changes, and repeats it unless it is NORMAL. */

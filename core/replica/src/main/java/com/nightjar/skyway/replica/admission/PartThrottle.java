@@ -6,7 +6,8 @@ import java.util.Collections;
 
 /**
  * Computes the share of their new crossing plans that other shards may send to this one. Admission
- * control sees only a node's own clients. See journal/bug-overloaded-shard-collapses.md.
+ * control sees only a node's own clients. From cluster version 6 on, {@link GrantIssuer} replaces
+ * it. See journal/bug-overloaded-shard-collapses.md.
  *
  * <p>The share falls exponentially with the group's queueing delay. So the queue never empties, the
  * loop's gain is the same at any load, and a delay that the parts do not cause cannot stop them.

@@ -130,7 +130,10 @@ public sealed interface PartitionRequest<T> {
       long waitMillis,
       long authorizedVersion)
       implements Write {
-    /** Returns a request that saves nothing, and fails only if the plan exceeds a quota. */
+    /**
+     * Returns a request that saves nothing, and fails only if the plan exceeds a quota, or would
+     * wait while too many plans do.
+     */
     public static Submit createQuotaProbe(EncodedPlan plan) {
       return new Submit(
           plan,

@@ -96,7 +96,10 @@ public sealed interface PeerMessage extends WireMessage {
     }
   }
 
-  /** The sender's measured queueing delay, and that which a new entry would have. */
+  /**
+   * The sender's measured queueing delay, and the age of its oldest unprocessed entry. Before
+   * cluster version 6, {@code backlogMicros} is the delay that a new entry would have.
+   */
   record DelayReport(int delayMicros, int backlogMicros) implements PeerMessage {
     @Override
     public void writeTo(BinaryWriter writer) {

@@ -31,6 +31,10 @@ final class PendingPlan {
   final List<Proposal> openProposals = new ArrayList<>(1);
 
   boolean isRemoved;
+
+  /** See {@link SubmissionGate#releasePlan}. */
+  boolean isReleased;
+
   int proposalCount;
   long lastProposalMicros;
 

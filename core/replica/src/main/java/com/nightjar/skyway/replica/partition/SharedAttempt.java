@@ -57,6 +57,17 @@ final class SharedAttempt {
 
   boolean isChanged;
 
+  /** Whether the other partitions have been sent {@link #ownVote}. */
+  boolean isVotePushed;
+
+  /**
+   * Whether a subscriber is another region's replica of this partition, which needs the outcome.
+   */
+  boolean hasReplicaSubscriber;
+
+  /** Whether such a replica was asked in place of another shard. */
+  boolean hasRequestedOutcome;
+
   /** When the sequencer posted the entry, or later if its position was ahead of the watermarks. */
   long waitStartMicros;
 

@@ -1,6 +1,7 @@
 package com.nightjar.skyway.replica.partition;
 
 import com.nightjar.skyway.engine.EngineReader;
+import com.nightjar.skyway.model.ClusterVersion;
 import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.ErrorCode;
@@ -11,7 +12,6 @@ import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.RetentionEdit;
 import com.nightjar.skyway.model.ShardMap;
-import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.replica.MemoryLevel;
 import com.nightjar.skyway.replica.Submission;
 import com.nightjar.skyway.replica.message.PartitionRequest;
@@ -23,12 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Refuses the new plans that a partition must not propose. */
 final class SubmissionGate {
+  /** It bounds the plans without a commit. {@link UnappliedBacklog} bounds the others. */
   private static final int MAX_WAITING_COUNT = 50_000;
-
-  /**
-   * Far above the delay that admission control keeps, which does not see other shards' requests.
-   */
-  private static final long MAX_GROUP_DELAY_MICROS = 400_000;
 
   private static final long MAX_LINK_WAIT_MICROS = 1_500_000;
 
@@ -38,6 +34,7 @@ final class SubmissionGate {
   private final EngineReader engine;
   private final QuotaCheck quotas;
   private final PartCredits credits;
+  private final PartShares shares;
   private final PartitionHealth health;
   private final StatusRegistry registry;
 
@@ -49,6 +46,7 @@ final class SubmissionGate {
       EngineReader engine,
       QuotaCheck quotas,
       PartCredits credits,
+      PartShares shares,
       PartitionHealth health,
       StatusRegistry registry,
       Counters counters) {
@@ -57,6 +55,7 @@ final class SubmissionGate {
     this.engine = engine;
     this.quotas = quotas;
     this.credits = credits;
+    this.shares = shares;
     this.health = health;
     this.registry = registry;
 
@@ -70,6 +69,11 @@ final class SubmissionGate {
       // A pending plan already counts toward its quota.
       if (!engine.hasUndecidedAttempt(submit.plan().id())) {
         quotas.requireQuota(submit.plan(), nowMicros);
+        if (!registry.getDeferralLevels().levels().isEmpty()
+            && !mayUseReserve(submit.plan().decodePlan())
+            && wouldWait(submit)) {
+          throw createSharedDeferralError();
+        }
       }
       waitingCount++;
       return new PendingPlan(submit, nowMicros);
@@ -110,28 +114,31 @@ final class SubmissionGate {
     requireSpace(
         submit, registry.getMemoryLevels(), "memory for live plans", Counter.MEMORY_REFUSALS);
     requireSpace(submit, registry.getDiskLevels(), "disk space", Counter.DISK_REFUSALS);
-    if (waitingCount == MAX_WAITING_COUNT
-        || (shardMap.shardCount() > 1 && registry.getGroupDelayMicros() > MAX_GROUP_DELAY_MICROS)) {
-      throw new RequestException(
-          ErrorCode.OVERLOADED, "the shard of this area is overloaded; the plan is not saved");
+    if (waitingCount >= MAX_WAITING_COUNT) {
+      throw createOverloadedError();
+    }
+    if (registry.isVersionActive(ClusterVersion.V6)) {
+      credits.requireShortWait(submit, nowMicros);
+    } else {
+      shares.chargePlan(submit, registry.getGroupDelayMicros(), nowMicros);
     }
     if ((health.getBacklog().isDeferralLimitReached()
             || (health.getBacklog().isFootprintLimitReached(submit.plan())
                 && !mayUseReserve(submit.plan().decodePlan())))
-        && engine.startDryRun(submit.plan(), engine.getAppendPosition()).runSlice() == null) {
+        && wouldWait(submit)) {
       throw new RequestException(
           ErrorCode.OVERLOADED,
           "the plan depends on an undecided one or needs a long evaluation, and too many such plans wait; the plan is not saved");
     }
-    // A dry run here cannot tell whether the plan would wait in another partition, and fill that
-    // one.
-    if (findRefusingNode(submit, registry.getDeferralLevels()) != null
-        && shardMap.listPartitions(submit.zones()).length > 1) {
-      throw new RequestException(
-          ErrorCode.OVERLOADED,
-          "the plan touches several partitions, and too many such plans wait for an undecided one; the plan is not saved");
+    // A plan that waits in one partition fills all of them. From cluster version 6 on, QuotaProbe
+    // has asked the others.
+    if (findRefusingLevel(submit, registry.getDeferralLevels()) instanceof MemoryLevels.NodeLevel at
+        && shardMap.listPartitions(submit.zones()).length > 1
+        && (at.level() == MemoryLevel.EXHAUSTED
+            || !registry.isVersionActive(ClusterVersion.V6)
+            || wouldWait(submit))) {
+      throw createSharedDeferralError();
     }
-    credits.chargePlan(submit, nowMicros);
     PendingPlan plan = new PendingPlan(submit, nowMicros);
     quotas.chargePlan(plan);
     waitingCount++;
@@ -147,8 +154,21 @@ final class SubmissionGate {
         && health.getMonotonicMicros() - plan.startMicros < MAX_LINK_WAIT_MICROS;
   }
 
-  void releasePlan() {
-    waitingCount--;
+  /** A repetition has no effect. */
+  void releasePlan(PendingPlan plan) {
+    if (!plan.isReleased) {
+      plan.isReleased = true;
+      waitingCount--;
+    }
+  }
+
+  PartCredits getCredits() {
+    return credits;
+  }
+
+  static RequestException createOverloadedError() {
+    return new RequestException(
+        ErrorCode.OVERLOADED, "the shard of this area is overloaded; the plan is not saved");
   }
 
   /**
@@ -170,26 +190,36 @@ final class SubmissionGate {
         : health.createUnavailableError();
   }
 
+  private boolean wouldWait(PartitionRequest.Submit submit) {
+    return engine.startDryRun(submit.plan(), engine.getAppendPosition()).runSlice() == null;
+  }
+
+  private static RequestException createSharedDeferralError() {
+    return new RequestException(
+        ErrorCode.OVERLOADED,
+        "the plan touches several partitions, and too many such plans wait for an undecided one; the plan is not saved");
+  }
+
   private void requireSpace(
       PartitionRequest.Submit submit,
       MemoryLevels space,
       String resourceName,
       Counter refusalCounter) {
-    Topology.Node node = findRefusingNode(submit, space);
-    if (node == null) {
+    MemoryLevels.NodeLevel refusing = findRefusingLevel(submit, space);
+    if (refusing == null) {
       return;
     }
     counters.incrementCounter(refusalCounter);
     throw new RequestException(
         ErrorCode.OVERLOADED,
         "node "
-            + node.name()
+            + refusing.node().name()
             + " reports that its shard's "
             + resourceName
             + " is full; the plan is not saved");
   }
 
-  private Topology.@Nullable Node findRefusingNode(
+  private MemoryLevels.@Nullable NodeLevel findRefusingLevel(
       PartitionRequest.Submit submit, MemoryLevels space) {
     MemoryLevels.NodeLevel highest =
         space.levels().isEmpty()
@@ -199,7 +229,7 @@ final class SubmissionGate {
             || freesSpace(submit.plan())
             || (highest.level() == MemoryLevel.FULL && mayUseReserve(submit.plan().decodePlan()))
         ? null
-        : highest.node();
+        : highest;
   }
 
   /** An archive frees its plans, and the end of a layout change frees one generation. */

@@ -203,7 +203,7 @@ final class VoteTally {
       shared.finalVerdict = verdict;
       deriveVotes(shared);
       // Once this partition's vote is sent, the others need nothing more to reach the same verdict.
-      if (shared.ownVote == null || verdict == null) {
+      if (shared.ownVote == null || verdict == null || shared.hasReplicaSubscriber) {
         markChanged(shared);
       }
     }

@@ -1,6 +1,7 @@
 package com.nightjar.skyway.replica.partition;
 
 import com.nightjar.skyway.engine.Attempt;
+import com.nightjar.skyway.model.ClusterVersion;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.Evidence;
 import com.nightjar.skyway.model.Positions;
@@ -12,10 +13,12 @@ import com.nightjar.skyway.replica.message.AttemptKey;
 import com.nightjar.skyway.replica.message.ConditionalVote;
 import com.nightjar.skyway.replica.message.Vote;
 import com.nightjar.skyway.replica.peer.Outbox;
+import com.nightjar.skyway.replica.peer.RequestCredits;
 import com.nightjar.skyway.replica.peer.ShardDirectory;
 import com.nightjar.skyway.replica.peer.Urgency;
 import com.nightjar.skyway.replica.status.Counter;
 import com.nightjar.skyway.replica.status.Counters;
+import com.nightjar.skyway.replica.status.Grant;
 import com.nightjar.skyway.replica.status.StatusRegistry;
 import com.nightjar.skyway.storage.PlanStore;
 import java.util.ArrayList;
@@ -30,6 +33,10 @@ import org.jspecify.annotations.Nullable;
  * region's replica can give a partition's vote. They are pushed inside the region, and requested
  * when one is late. A push inside the node is never lost, so such a vote is requested only from a
  * partition that has passed the attempt, by a snapshot or before a restart.
+ *
+ * <p>A failed or slow node must not add to the work of its shard's other nodes. So this partition
+ * asks its own replica in such a node's region for the outcome, and asks the node itself only for a
+ * waiting client or within its {@link Grant}. See journal/shard-credits.md.
  */
 final class VoteTransport {
   private static final long TIMER_INTERVAL_MICROS = 20_000;
@@ -57,6 +64,17 @@ final class VoteTransport {
   /** A vote on an unseen entry this far above its stream's watermark is requested later instead. */
   private static final long MAX_VOTE_LEAD_MICROS = 2_000_000;
 
+  /** Other shards have stopped waiting for the pushes of a lagging node with this delay. */
+  private static final long MAX_PUSH_DELAY_MICROS = 500_000;
+
+  private enum RequestKind {
+    /** It replaces a push, so the credit of the attempt's part covers it. */
+    FIRST,
+    LATE,
+    /** A late one that needs no credit, because every higher attempt may depend on this one. */
+    LOWEST
+  }
+
   private final ReplicaConfig config;
   private final int partition;
   private final VoteTally tally;
@@ -66,6 +84,7 @@ final class VoteTransport {
   private final Outbox outbox;
   private final Counters counters;
   private final StatusRegistry registry;
+  private final RequestCredits credits;
 
   /** By stream, the attempts of which only a vote has arrived, lowest first. */
   private final List<PriorityQueue<SharedAttempt>> attemptsWithoutEntry = new ArrayList<>();
@@ -88,6 +107,7 @@ final class VoteTransport {
   // What the current search for late votes may still do.
   private int remainingRequestCount;
   private int remainingScanCount;
+  private boolean hasPassedUndecidedAttempt;
 
   VoteTransport(
       ReplicaConfig config,
@@ -108,6 +128,7 @@ final class VoteTransport {
     this.outbox = outbox;
     this.counters = counters;
     this.registry = registry;
+    credits = new RequestCredits(registry.getLoads());
     lastPostedMicros = health.getMonotonicMicros();
     for (int stream = 0; stream < config.getRegionCount(); stream++) {
       attemptsWithoutEntry.add(
@@ -130,7 +151,7 @@ final class VoteTransport {
             partNodes);
     shared.waitStartMicros = lastPostedMicros;
     shared.nextRequestMicros = Long.MIN_VALUE;
-    requestMissingVotes(shared, false);
+    requestMissingVotes(shared, RequestKind.FIRST);
     tally.updateEngine(shared);
   }
 
@@ -162,10 +183,6 @@ final class VoteTransport {
       }
       return;
     }
-    if (vote.senderPartition() == partition && !vote.isFinal()) {
-      // Another replica of this partition asks only for a stored outcome.
-      return;
-    }
     if (shared == null) {
       // The other shards keep pushing votes to a node that recovers or has lost its shard group.
       if (Positions.getMicros(key.position() - health.getWatermark(vote.receiverStream()))
@@ -176,6 +193,10 @@ final class VoteTransport {
       }
       shared = tally.registerAttempt(key, vote.receiverStream());
       attemptsWithoutEntry.get(shared.stream).add(shared);
+    }
+    if (vote.senderPartition() == partition && !vote.isFinal()) {
+      subscribeReplica(sender, shared);
+      return;
     }
     tally.receiveVote(shared, vote);
     // A node of another region, or a partition that wrote before the entry came, gets no push.
@@ -188,6 +209,20 @@ final class VoteTransport {
     }
     if (vote.isRequest() || (shared.isFinal && shared.attempt == null && !vote.isFinal())) {
       sendState(sender, shared, false);
+    }
+  }
+
+  /** Another replica of this partition asks only for the outcome. */
+  private void subscribeReplica(SharedAttempt.Address replica, SharedAttempt shared) {
+    if (shared.isFinal) {
+      sendState(replica, shared, false);
+    } else if (!shared.subscribers.contains(replica)) {
+      shared.subscribers.add(replica);
+      boolean mayWaitInCycle = shared.hasRequestedOutcome && !shared.hasReplicaSubscriber;
+      shared.hasReplicaSubscriber = true;
+      if (mayWaitInCycle) {
+        requestMissingVotes(shared, RequestKind.FIRST);
+      }
     }
   }
 
@@ -221,12 +256,12 @@ final class VoteTransport {
         deferredCursor = null;
         return;
       }
+      RequestKind kind = deferredCursor == null ? RequestKind.LOWEST : RequestKind.LATE;
       deferredCursor = shared.key;
       if (!shared.isFinal) {
-        requestMissingVotes(shared, true);
+        requestMissingVotes(shared, kind);
         if (askedRegion != config.getRegion()) {
-          sendState(
-              new SharedAttempt.Address(config.getPeerNode(askedRegion), partition), shared, true);
+          requestOutcome(shared, askedRegion);
         }
       }
     }
@@ -235,16 +270,20 @@ final class VoteTransport {
   private void requestLateVotes(long nowMicros) {
     remainingRequestCount = MAX_REQUESTS_PER_INTERVAL;
     remainingScanCount = MAX_SCANNED_ATTEMPTS_PER_INTERVAL;
+    hasPassedUndecidedAttempt = false;
     tally.visitAttempts(shared -> {
-      if (!shared.isFinal
-          && shared.attempt != null
+      boolean isUndecided = !shared.isFinal && shared.attempt != null;
+      if (isUndecided
           && lastPostedMicros - shared.waitStartMicros >= REQUEST_INTERVAL_MICROS
           && nowMicros >= shared.nextRequestMicros) {
-        boolean hasRequested = requestMissingVotes(shared, true);
+        boolean hasRequested =
+            requestMissingVotes(
+                shared, hasPassedUndecidedAttempt ? RequestKind.LATE : RequestKind.LOWEST);
         shared.nextRequestMicros =
             nowMicros + (hasRequested ? REQUEST_INTERVAL_MICROS : RECHECK_INTERVAL_MICROS);
         remainingRequestCount -= hasRequested ? 1 : 0;
       }
+      hasPassedUndecidedAttempt |= isUndecided;
       return remainingRequestCount > 0 && --remainingScanCount > 0;
     });
   }
@@ -267,26 +306,47 @@ final class VoteTransport {
   }
 
   private void publishState(SharedAttempt shared) {
-    // The other partitions of this node see the commit themselves.
-    boolean hasOnlyCommit = shared.ownVote == null && !shared.isInadmissible && !shared.isFinal;
-    for (int other : shared.partitions) {
-      SharedAttempt.Address target = new SharedAttempt.Address(getLocalNode(other), other);
-      if (other != partition
-          && !shared.subscribers.contains(target)
-          && !(hasOnlyCommit && target.node() == config.nodeIndex())) {
-        sendState(target, shared, false);
-      }
+    // The other partitions need nothing more to reach the same verdict.
+    boolean isOnlyForReplicas = shared.isVotePushed && shared.finalVerdict != null;
+    if (!isOnlyForReplicas) {
+      pushState(shared);
     }
     for (SharedAttempt.Address subscriber : shared.subscribers) {
-      sendState(subscriber, shared, false);
+      if (subscriber.partition() == partition ? shared.isFinal : !isOnlyForReplicas) {
+        sendState(subscriber, shared, false);
+      }
     }
   }
 
+  private void pushState(SharedAttempt shared) {
+    shared.isVotePushed = shared.ownVote != null;
+    // The other partitions of this node see the commit themselves.
+    boolean hasOnlyCommit = shared.ownVote == null && !shared.isInadmissible && !shared.isFinal;
+    boolean isLagging = isFarBehindMajority();
+    for (int other : shared.partitions) {
+      SharedAttempt.Address target = new SharedAttempt.Address(getLocalNode(other), other);
+      // To a partition whose vote is missing, the push is also a request for its stored outcome.
+      boolean isNeeded =
+          target.node() == config.nodeIndex()
+              ? !hasOnlyCommit
+              : !isLagging || !shared.votedPartitions.get(other);
+      if (other != partition && isNeeded && !shared.subscribers.contains(target)) {
+        sendState(target, shared, false);
+      }
+    }
+  }
+
+  private boolean isFarBehindMajority() {
+    return health.getQueueDelayMicros() > MAX_PUSH_DELAY_MICROS
+        && registry.getLoads().findOwnGrant(lastPostedMicros) instanceof Grant grant
+        && grant.isLagging();
+  }
+
   /**
-   * Requests the votes that no push will bring, or if {@code isLate} those that are overdue.
-   * Returns whether there was any.
+   * Requests the votes that no push will bring, or unless {@code kind} is FIRST those that are
+   * overdue. Returns whether there was any.
    */
-  private boolean requestMissingVotes(SharedAttempt shared, boolean isLate) {
+  private boolean requestMissingVotes(SharedAttempt shared, RequestKind kind) {
     boolean hasRequested = false;
     for (int other : shared.partitions) {
       if (other != partition && !shared.votedPartitions.get(other)) {
@@ -294,25 +354,62 @@ final class VoteTransport {
         boolean needsRequest =
             node == config.nodeIndex()
                 ? registry.getProgress(other).appendPosition() >= shared.key.position()
-                : isLate
-                    ? isVoteOverdue(shared, node)
-                    : node != getLocalNode(other) && directory.isAnswering(node);
-        if (needsRequest) {
-          counters.incrementCounter(Counter.VOTE_REQUESTS);
-          sendState(new SharedAttempt.Address(node, other), shared, true);
-          hasRequested = true;
-        }
+                : kind == RequestKind.FIRST
+                    ? node != getLocalNode(other) && directory.isAnswering(node)
+                    : isVoteOverdue(shared, node);
+        hasRequested |=
+            needsRequest && requestVote(shared, new SharedAttempt.Address(node, other), kind);
       }
     }
     return hasRequested;
+  }
+
+  /** Returns false if the request must wait for a credit. */
+  private boolean requestVote(SharedAttempt shared, SharedAttempt.Address voter, RequestKind kind) {
+    int region = config.topology().getRegion(voter.node());
+    boolean prefersReplica =
+        switch (kind) {
+          case FIRST ->
+              directory.isLoaded(voter.node())
+                  || !(isStampedHere(shared) || shared.hasReplicaSubscriber);
+          case LATE -> !shared.hasRequestedOutcome;
+          case LOWEST -> false;
+        };
+    if (!(prefersReplica && hasUsableReplica(region))
+        && (kind != RequestKind.LATE || credits.takeCredit(voter.node()))) {
+      counters.incrementCounter(Counter.VOTE_REQUESTS);
+      sendState(voter, shared, true);
+      return true;
+    }
+    if (!hasUsableReplica(region)) {
+      return false;
+    }
+    // The replica may in turn wait for this node, so the next request goes to the voter.
+    shared.hasRequestedOutcome = true;
+    requestOutcome(shared, region);
+    return true;
+  }
+
+  private boolean isStampedHere(SharedAttempt shared) {
+    return Positions.getNodeIndex(shared.key.position()) == config.nodeIndex();
+  }
+
+  private boolean hasUsableReplica(int region) {
+    return region != config.getRegion()
+        && registry.isVersionActive(ClusterVersion.V6)
+        && health.getReport().isPeerTimely(region)
+        && directory.isUsable(config.getPeerNode(region));
+  }
+
+  private void requestOutcome(SharedAttempt shared, int region) {
+    sendState(new SharedAttempt.Address(config.getPeerNode(region), partition), shared, true);
   }
 
   /**
    * The entry waits in the queue of {@code node} first. A request would only lengthen that wait.
    */
   private boolean isVoteOverdue(SharedAttempt shared, int node) {
-    boolean isCommitAwaited =
-        !shared.isConfirmed && Positions.getNodeIndex(shared.key.position()) == config.nodeIndex();
+    boolean isCommitAwaited = !shared.isConfirmed && isStampedHere(shared);
     if (!isCommitAwaited
         && Positions.getMicros(health.getLowestWatermark() - shared.key.position())
             < MIN_CLOSED_MICROS

@@ -124,7 +124,10 @@ public final class Outbox {
 
   private ByteBuffer prependReport(byte[] messages) {
     BinaryWriter report = new BinaryWriter(16);
-    registry.getLoads().createOwnReport(registry.isHealthy()).writeTo(report);
+    registry
+        .getLoads()
+        .createOwnReport(registry.isHealthy(), registry.getMonotonicMicros())
+        .writeTo(report);
     return ByteBuffer.allocate(report.getByteCount() + messages.length)
         .put(report.getBuffer(), 0, report.getByteCount())
         .put(messages)

@@ -4,9 +4,11 @@ import com.nightjar.skyway.model.Steering;
 import com.nightjar.skyway.replica.IntervalTimer;
 import com.nightjar.skyway.replica.ReplicaConfig;
 import com.nightjar.skyway.replica.message.PeerMessage;
+import com.nightjar.skyway.replica.status.Grant;
 import com.nightjar.skyway.replica.status.LoadReport;
 import com.nightjar.skyway.replica.status.NodeLoads;
 import com.nightjar.skyway.replica.status.StatusRegistry;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -18,14 +20,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the node that stands for another shard: the one in this region, or while that one is
- * suspected the nearest that answers. Only shards in use are probed. Once the local node is late,
- * all regions are probed at once, so that a failover does not try failed regions in turn. See
+ * suspected another that answers. Only shards in use are probed. Once the local node is late, all
+ * regions are probed at once, so that a failover does not try failed regions in turn. See
  * journal/shard-failover.md.
  */
 public final class ShardDirectory {
   private static final long PING_INTERVAL_MICROS = 50_000;
   private static final long USE_TIMEOUT_MICROS = 10_000_000;
   private static final long MAX_REPORT_AGE_MICROS = 1_000_000;
+
+  /** While plans wait for credits, a node without load is asked for its grant this often. */
+  private static final long MIN_GRANT_INTERVAL_MICROS = 10_000;
 
   /** An idle node has a shorter queueing delay. */
   private static final long MIN_BACKLOG_MICROS = 20_000;
@@ -54,6 +59,7 @@ public final class ShardDirectory {
     final int maxUnansweredCount;
     long lastUseMicros;
     long lastResponseMicros;
+    long nextGrantRequestMicros = Long.MIN_VALUE;
     boolean hasAnswered;
     boolean hasAnsweredInInterval;
     boolean hasUrgentPing;
@@ -120,7 +126,8 @@ public final class ShardDirectory {
     if (shard == config.getShard() || isUsable(localNode)) {
       return localNode;
     }
-    return findNearestNode(shard, Peer::isConfirmed)
+    return findFailoverNode(shard)
+        .or(() -> findNearestNode(shard, Peer::isConfirmed))
         // Without a majority this region is probably isolated, so a node that has not answered will
         // not.
         .or(() -> findNearestNode(shard, peer -> registry.hasMajority() && peer.isUsable()))
@@ -150,10 +157,14 @@ public final class ShardDirectory {
 
   /**
    * Like {@link #chooseNode(int)}, but prefers a node to which a slow one hands off, unless it has
-   * a similar backlog. The slow node still pushes its votes, so the earlier of the two counts.
+   * a similar backlog. The slow node still pushes its votes, so the earlier of the two counts. A
+   * node that lags behind its majority is avoided like a failed one.
    */
   public int chooseVotingNode(int shard) {
     if (shard != config.getShard()) {
+      if (isLagging(getLocalNode(shard))) {
+        return findFailoverNode(shard).orElseGet(() -> chooseNode(shard));
+      }
       for (Steering.Share share : registry.getLoads().getHandoff(getLocalNode(shard)).shares()) {
         if (isConfirmed(share.node())
             && getQueueDelayMicros(share.node())
@@ -184,13 +195,43 @@ public final class ShardDirectory {
         : LoadReport.ALL_PARTS;
   }
 
+  /** Asks the node of {@code shard} for a new {@link Grant}, unless its last one is recent. */
+  public void requestGrant(int shard) {
+    int node = chooseNode(shard);
+    if (node == config.nodeIndex()) {
+      return;
+    }
+    Peer peer = usePeer(node);
+    long intervalMicros = isLoaded(node) ? PING_INTERVAL_MICROS : MIN_GRANT_INTERVAL_MICROS;
+    if (nowMicros >= peer.nextGrantRequestMicros
+        && nowMicros - peer.lastResponseMicros >= intervalMicros) {
+      peer.nextGrantRequestMicros = nowMicros + intervalMicros;
+      outbox.sendToNode(node, new PeerMessage.Ping(worker));
+    }
+  }
+
+  /**
+   * Returns whether {@code node} should not take the work of this region's node of its shard. That
+   * is so if one of them {@link Grant#isLoaded}, or if the grant of {@code node} is overdue.
+   */
+  public boolean isLoaded(int node) {
+    return registry.getLoads().findReport(node) instanceof NodeLoads.Received received
+        && received.report().grant() instanceof Grant grant
+        && (grant.isLoaded()
+            || nowMicros - received.atMicros() > 3 * PING_INTERVAL_MICROS
+            || (findRecentGrant(getLocalNode(config.topology().getShard(node)))
+                    instanceof Grant localGrant
+                && localGrant.isLoaded()));
+  }
+
   /** Returns whether another shard that is in use limits its parts. */
   public boolean isAnyShardOverloaded() {
     return peersByNode.keySet().stream()
         .anyMatch(node ->
             config.topology().getShard(node) != config.getShard()
                 && findRecentReport(node) instanceof LoadReport report
-                && report.partPermille() < LoadReport.ALL_PARTS);
+                && (report.partPermille() < LoadReport.ALL_PARTS
+                    || (report.grant() instanceof Grant grant && grant.isCongested())));
   }
 
   /**
@@ -308,6 +349,7 @@ public final class ShardDirectory {
     return node != localNode
             && local != null
             && local.isConfirmed()
+            && !isLagging(localNode)
             && registry.getLoads().getHandoff(localNode).shares().isEmpty()
         ? IDLE_INTERVAL_MICROS
         : USE_TIMEOUT_MICROS;
@@ -322,6 +364,34 @@ public final class ShardDirectory {
             && nowMicros - received.atMicros() < MAX_REPORT_AGE_MICROS
         ? received.report()
         : null;
+  }
+
+  private @Nullable Grant findRecentGrant(int node) {
+    return findRecentReport(node) instanceof LoadReport report ? report.grant() : null;
+  }
+
+  private boolean isLagging(int node) {
+    return findRecentGrant(node) instanceof Grant grant && grant.isLagging();
+  }
+
+  /**
+   * Returns the nearest node that answers and does not lag. If that one is loaded, the shards of
+   * this region take such nodes in turn, so that no region gets all their work.
+   */
+  private Optional<Integer> findFailoverNode(int shard) {
+    List<Integer> nodes = new ArrayList<>();
+    for (int region : regionsByDistance) {
+      int node = config.topology().getNodeIndex(shard, region);
+      if (isConfirmed(node) && !isLagging(node)) {
+        if (nodes.isEmpty() && !isLoaded(node)) {
+          return Optional.of(node);
+        }
+        nodes.add(node);
+      }
+    }
+    return nodes.isEmpty()
+        ? Optional.empty()
+        : Optional.of(nodes.get(config.getShard() % nodes.size()));
   }
 
   private Optional<Integer> findNearestNode(int shard, Predicate<Peer> predicate) {

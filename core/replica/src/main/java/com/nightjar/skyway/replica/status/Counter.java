@@ -12,7 +12,7 @@ public enum Counter {
   QUOTA_REFUSALS,
   /** The refused plans for which a shard had no disk space. */
   DISK_REFUSALS,
-  /** The refused plans that touched another shard, which was overloaded. */
+  /** The refused plans that touched an overloaded shard. */
   CROSSING_REFUSALS,
   UNKNOWN_OUTCOMES,
   FORWARDED_PLANS,

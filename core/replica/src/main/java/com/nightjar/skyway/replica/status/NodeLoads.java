@@ -18,11 +18,14 @@ public final class NodeLoads {
     public static final OwnLoad IDLE = new OwnLoad(0, 0, Steering.NONE, "", Steering.NONE);
   }
 
+  private record IssuedGrant(Grant grant, long atMicros) {}
+
   private final int ownNode;
   private final DelayMeter meter = new DelayMeter();
   private final AtomicReferenceArray<@Nullable Received> reportsByNode;
   private final AtomicLong entryCount = new AtomicLong();
   private volatile OwnLoad ownLoad = OwnLoad.IDLE;
+  private volatile @Nullable IssuedGrant issuedGrant;
   private volatile int queueDelayMicros;
   private volatile int partPermille = LoadReport.ALL_PARTS;
 
@@ -58,7 +61,18 @@ public final class NodeLoads {
     partPermille = newPartPermille;
   }
 
-  public LoadReport createOwnReport(boolean isHealthy) {
+  public void publishGrant(@Nullable Grant grant, long nowMicros) {
+    issuedGrant = grant == null ? null : new IssuedGrant(grant, nowMicros);
+  }
+
+  /** Returns null if this node issues no grants. */
+  public @Nullable Grant findOwnGrant(long nowMicros) {
+    return issuedGrant instanceof IssuedGrant issued
+        ? issued.grant().addAge(nowMicros - issued.atMicros())
+        : null;
+  }
+
+  public LoadReport createOwnReport(boolean isHealthy, long nowMicros) {
     OwnLoad load = ownLoad;
     return new LoadReport(
         isHealthy,
@@ -66,7 +80,8 @@ public final class NodeLoads {
         partPermille,
         load.delayMicros(),
         load.commitMicros(),
-        load.handoff());
+        load.handoff(),
+        findOwnGrant(nowMicros));
   }
 
   public void recordReport(int node, LoadReport report, long nowMicros) {

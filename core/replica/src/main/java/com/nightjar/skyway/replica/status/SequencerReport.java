@@ -27,6 +27,11 @@ public record SequencerReport(
         counters);
   }
 
+  /** Returns whether the shard's node in {@code region} votes and is heard in time. */
+  public boolean isPeerTimely(int region) {
+    return !replication.streams().isEmpty() && replication.streams().get(region).isOwnerTimely();
+  }
+
   /**
    * Returns how much later than a round trip the median stream's watermark arrives. Failed streams
    * are a minority, so only a backlog in this node or in most peers raises it. Fewer requests would

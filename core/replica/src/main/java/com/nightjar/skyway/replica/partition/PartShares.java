@@ -1,0 +1,81 @@
+package com.nightjar.skyway.replica.partition;
+
+import com.nightjar.skyway.model.EncodedPlan;
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.ShardMap;
+import com.nightjar.skyway.replica.message.PartitionRequest;
+import com.nightjar.skyway.replica.peer.ShardDirectory;
+import com.nightjar.skyway.replica.status.Counter;
+import com.nightjar.skyway.replica.status.Counters;
+import com.nightjar.skyway.replica.status.LoadReport;
+import java.util.Arrays;
+
+/**
+ * Refuses the crossing plans beyond another shard's {@link LoadReport#partPermille}, and the plans
+ * of an overloaded own shard. From cluster version 6 on, {@link PartCredits} replaces it.
+ */
+final class PartShares {
+  /**
+   * Far above the delay that admission control keeps, which does not see other shards' requests.
+   */
+  private static final long MAX_GROUP_DELAY_MICROS = 400_000;
+
+  /** A partition may always send this many plans a second to a shard, and as many at once. */
+  private static final double MIN_RATE = 4;
+
+  /** As in admission control, a change of an existing flight has this multiple of the share. */
+  private static final int AMENDMENT_WEIGHT = 16;
+
+  private final ShardMap shardMap;
+  private final ShardDirectory directory;
+  private final Counters counters;
+  private final double[] creditsByShard;
+  private final long[] updateMicrosByShard;
+
+  PartShares(ShardMap shardMap, ShardDirectory directory, Counters counters) {
+    this.shardMap = shardMap;
+    this.directory = directory;
+    this.counters = counters;
+    creditsByShard = new double[shardMap.shardCount()];
+    updateMicrosByShard = new long[shardMap.shardCount()];
+    Arrays.fill(updateMicrosByShard, Long.MIN_VALUE / 2);
+  }
+
+  /** Takes a credit of each overloaded shard of a new plan, or raises {@link RequestException}. */
+  void chargePlan(PartitionRequest.Submit submit, long groupDelayMicros, long nowMicros) {
+    if (shardMap.shardCount() == 1) {
+      return;
+    }
+    if (groupDelayMicros > MAX_GROUP_DELAY_MICROS
+        && !SubmissionGate.mayUseReserve(submit.plan().decodePlan())) {
+      throw SubmissionGate.createOverloadedError();
+    }
+    for (int shard : shardMap.listShards(submit.zones())) {
+      int permille = directory.getPartPermille(shard);
+      if (permille < LoadReport.ALL_PARTS
+          && !takeCredit(submit.plan(), shard, permille, nowMicros)) {
+        counters.incrementCounter(Counter.CROSSING_REFUSALS);
+        throw PartCredits.createRefusal(ErrorCode.OVERLOADED, shard);
+      }
+    }
+  }
+
+  private boolean takeCredit(EncodedPlan encoded, int shard, int permille, long nowMicros) {
+    Plan plan = encoded.decodePlan();
+    if (SubmissionGate.mayUseReserve(plan)) {
+      return true;
+    }
+    double price = plan.replaces().isEmpty() ? 1 : 1.0 / AMENDMENT_WEIGHT;
+    double credits =
+        Math.min(
+            MIN_RATE,
+            creditsByShard[shard]
+                + (double) permille / LoadReport.ALL_PARTS
+                + MIN_RATE * (nowMicros - updateMicrosByShard[shard]) / 1e6);
+    updateMicrosByShard[shard] = nowMicros;
+    creditsByShard[shard] = credits >= price ? credits - price : credits;
+    return credits >= price;
+  }
+}

@@ -1,7 +1,9 @@
 # One overloaded shard slows all shards
 
-Reports: none
+Reports: K24, K25
 Status: partly fixed
+
+Since cluster version 6, [credits](shard-credits.md) replace the share that this file describes. [The last section](#the-collapse-on-one-machine) has that fix and what remains.
 
 On 204 machines at 150,000/s, the national corridor network's shard fell behind on all twelve nodes within 16 s. Then every node deferred about 1,400 attempts a second, and the next load, with kills, decided 77%.
 
@@ -111,3 +113,22 @@ The limit refused only 3,476 to 9,345 attempts. So a sudden loss of CPU time sti
 The limit refused almost nothing. From the logs and counters, without a profile, that shard failed in its protocol threads or links, and not in its deciding queues: up to five of its streams were under surrogates.
 The limit needs six of twelve nodes to report a backlog, so it has no signal while at most five are late or silent, or without a majority. Requests for votes also continue to a node that reports no queue.
 No test reproduces this case.
+
+## The collapse on one machine
+
+An independent tester (a model) repeated it on 0.4.0 with 3 regions of 12 shards, and one core for each node of the national network's shard. After one kill, 46% of that shard's plans and 80% of the others' got verdicts.
+At 70% of the load it had not ended after 25 s. `lab/shard-overload/run.py` is that script in one command.
+
+**Cause.** A failed or lagging node made every shard of its region request every vote from the same neighbour. The requests overtook that node's backlog and read its store, so it lagged too.
+The share counted the dead node as one without delay, and the limits on requests applied to each sender.
+
+**Fix, numbers and cost:** [credits between shards](shard-credits.md).
+
+**Tests.** `OverloadedShardTest`, whose expected failure is now `refusesOnlyWith429AfterSuddenEightfoldOverload`, and `VoteFailoverTest`.
+
+**Open.**
+
+- A shard whose nodes become about eight times slower at once, under full load, passes 1.5 s of backlog once, and answers 503 for a moment.
+- Credits are shared among sending partitions, and not among operators.
+- A node that catches up pushes its old votes, and the other shard's node answers each from its store without a credit. That can slow only the one node of its region.
+- When all nodes of a shard fail, Java clients still fall back to their configured addresses.

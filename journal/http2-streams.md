@@ -14,7 +14,7 @@ and estimated that a decoder without Netty's stream objects would save about 20.
 | **Netty's frame reader and HPACK, with our stream table, flow control and one buffer for each batch** (4172469b) | 10% less CPU on the API threads, for about 500 more lines. |
 | Netty's frame writer too | Not built: it creates the buffers and promises that were to go. A frame header is nine bytes. |
 | Our own frame parser | Not built: Netty's takes 0.5% of the thread. |
-| Tokens cached by their HPACK bytes | Not built: it needs our own HPACK decoder, and all of HPACK takes 4 µs. |
+| Tokens cached by their HPACK bytes | It needs our own HPACK decoder, and all of HPACK took 4 µs. [Built later](request-path.md). |
 
 ## Measurements
 

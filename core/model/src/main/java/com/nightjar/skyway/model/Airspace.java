@@ -22,7 +22,6 @@ public final class Airspace {
 
   private static final long NO_CAPACITY = RuleChange.NO_CAPACITY;
   private static final long NO_NETWORK = -1;
-  private static final long SEVERAL_NETWORKS = -2;
   private static final int FILTER_WORD_COUNT = 1 << 15;
 
   private final AirspaceConfig config;
@@ -31,7 +30,6 @@ public final class Airspace {
       new Long2ObjectHashMap<>();
 
   private final Long2LongHashMap networkByCell = new Long2LongHashMap(NO_NETWORK);
-  private final Long2LongHashMap networkByZone = new Long2LongHashMap(NO_NETWORK);
 
   /**
    * Has a bit set for each corridor cell, at its path modulo the size, so that the cells of a route
@@ -145,25 +143,11 @@ public final class Airspace {
     return corridors == null ? List.of() : corridors;
   }
 
-  /** Adds the zones of {@code cells}, and of each network that has one of them in a corridor. */
-  void addZones(CellSet cells, ZoneSetBuilder zones) {
-    int lastZone = Zones.ALL;
-    long zoneNetwork = NO_NETWORK;
+  /** Adds the zone of each network that has one of {@code cells} in a corridor. */
+  void addNetworkZones(CellSet cells, ZoneSetBuilder zones) {
     for (int index = 0; index < cells.size(); index++) {
       long cell = cells.getCell(index);
-      int zone = Zones.getCellZone(cell);
-      if (zone != lastZone) {
-        lastZone = zone;
-        zones.addZone(zone);
-        zoneNetwork = networkByZone.get(zone);
-      }
-      // The tables by cell are too large for a cache, and most cells can add no network.
-      boolean mayAddNetwork =
-          zoneNetwork == SEVERAL_NETWORKS
-              || (zoneNetwork != NO_NETWORK
-                  && !zones.isLastNetwork(Zones.getNetworkZone((int) zoneNetwork)));
-      long networkIndex =
-          mayAddNetwork && mayBeInCorridor(cell) ? networkByCell.get(cell) : NO_NETWORK;
+      long networkIndex = mayBeInCorridor(cell) ? networkByCell.get(cell) : NO_NETWORK;
       if (networkIndex != NO_NETWORK) {
         zones.addZone(Zones.getNetworkZone((int) networkIndex));
       }
@@ -241,10 +225,6 @@ public final class Airspace {
     long path = Cells.getPath(cell, config.cellResolution());
     corridorFilter[getFilterIndex(path)] |= 1L << path;
     networkByCell.put(cell, corridor.networkIndex());
-    networkByZone.merge(
-        Zones.getCellZone(cell),
-        corridor.networkIndex(),
-        (long earlier, long added) -> earlier == added ? earlier : SEVERAL_NETWORKS);
   }
 
   private boolean mayBeInCorridor(long cell) {

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.model;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -83,7 +84,8 @@ public final class PlanParts {
    */
   public static int[] listAreaZones(CellSet cells, Airspace airspace) {
     ZoneSetBuilder zones = new ZoneSetBuilder();
-    airspace.addZones(cells, zones);
+    Arrays.stream(Zones.listCellZones(cells)).forEach(zones::addZone);
+    airspace.addNetworkZones(cells, zones);
     return zones.toSortedArray();
   }
 }

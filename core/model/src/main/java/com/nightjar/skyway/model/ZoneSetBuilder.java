@@ -8,7 +8,6 @@ final class ZoneSetBuilder {
 
   private int[] zones = new int[INITIAL_CAPACITY];
   private int zoneCount;
-  private int lastNetworkZone;
 
   void addZone(int zone) {
     if (zoneCount > 0 && zones[zoneCount - 1] == zone) {
@@ -21,12 +20,6 @@ final class ZoneSetBuilder {
       }
     }
     zones[zoneCount++] = zone;
-    lastNetworkZone = Zones.isNetworkZone(zone) ? zone : lastNetworkZone;
-  }
-
-  /** Returns whether {@code networkZone} is the network that was added last. */
-  boolean isLastNetwork(int networkZone) {
-    return networkZone == lastNetworkZone;
   }
 
   int[] toSortedArray() {

@@ -139,7 +139,8 @@ public final class Zones {
       zones.addZone(ALL);
     }
     for (Reservation reservation : plan.reservations()) {
-      airspace.addZones(reservation.cells(), zones);
+      addCellZones(reservation.cells(), zones);
+      airspace.addNetworkZones(reservation.cells(), zones);
     }
     for (Constraint constraint : plan.constraints()) {
       if (constraint instanceof Constraint.CellConstraint cellConstraint) {

@@ -78,7 +78,7 @@ class ZonesTest {
     ZoneSetBuilder zones = new ZoneSetBuilder();
 
     new Airspace(new AirspaceConfig(9, 4, 30, 60, 4, 24, List.of(), networks))
-        .addZones(CellSet.of(IntStream.of(indexes).mapToLong(area::get).toArray()), zones);
+        .addNetworkZones(CellSet.of(IntStream.of(indexes).mapToLong(area::get).toArray()), zones);
 
     assertThat(IntStream.of(zones.toSortedArray()).filter(Zones::isNetworkZone).toArray())
         .isEqualTo(

@@ -56,8 +56,11 @@ Each is one pair. Three real nodes took 175,325 plans with a kill and a pause, a
 ## What the collector copies
 
 A follower allocates about 2,200 bytes for each plan outside replication, 350 of which become index. In a steady rush 4 to 8 MB survive a young collection, which takes 6 to 12 ms: the plans in flight, and a running checkpoint.
-The 20 to 90 MB of the first collections are therefore mostly buffers that grow with the rate and are then copied twice. The log keeps 8 s of entries, which is 50 MB at 40,000/s, and up to 32 MiB of each stream while a peer lags.
+The 20 to 90 MB of the first collections include buffers that grow with the rate and are then copied twice. The log keeps 8 s of entries, which is 50 MB at 40,000/s, and up to 32 MiB of each stream while a peer lags.
 So one slow node would lengthen the pauses of the others; that case was not measured.
+
+A real follower at 15,000 operations/s had 47, 24, 30 and 21 MB of new survivors in its four collections under load, and has 45, 20, 3 and 9 now. That is one run each, and the newer build has other changes too.
+The pauses, of 14 to 35 ms on one busy core, differ too much to compare. **The first two collections are hardly smaller,** and what they copy was not identified. The index's first arrays and the batches' buffers are candidates.
 
 ## Ten minutes
 

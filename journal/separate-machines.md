@@ -169,3 +169,8 @@ So at this size it is no worse, and probably shortens the worst stalls, for abou
 
 **Question.** Stolen time on these guests is mostly the wake-up of a halted processor, which one large machine does not have. Does one pool of threads lower the latency and raise the capacity there, and how long should work wait before a further thread joins?
 Two sets of twelve machines alternate the builds in opposite orders.
+
+## Release 0.5.0 against 0.4.0
+
+**Question.** On twelve machines of 4 cores, what are the p99 at 40,000 operations/s, over one and over ten minutes and with two starved machines, and the highest rate within twice the floor? Where does the time go now, and are conflicts, long routes and lossy links no slower?
+One machine has neither these processors' wake-ups nor their network, and is full below 70,000/s. Hosts differ more than the releases, so each of three sets of machines runs both, and four more sets take the other questions at the same time.

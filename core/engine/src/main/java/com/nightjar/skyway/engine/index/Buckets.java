@@ -23,6 +23,12 @@ final class Buckets {
   /** Also a small bucket's limit, which is about the size of a large bucket's counters. */
   static final int MAX_RUN_SIZE = 256;
 
+  /**
+   * The limit of a small bucket whose loads are too high for a recount, so that each entry needs a
+   * scan. Entries with more units need wider counters, so they raise it.
+   */
+  private static final int MAX_SCANNED_SIZE = 96;
+
   /** A shorter run is scanned for one area only, which costs less than a recount saves. */
   private static final int MIN_RECOUNTED_SIZE = 48;
 
@@ -151,7 +157,7 @@ final class Buckets {
     long lanes = area.getLanes();
     int boxCount = area.getBoxCount();
     if (!Runs.hasSpace(rows[row], 1 + boxCount)) {
-      makeSpace(rows, row, 1 + boxCount);
+      makeSpace(rows, row, 1 + boxCount, Entries.getUnits(header));
     }
     long run = rows[row];
     long[] words = arena.getChunk(Runs.getAddress(run));
@@ -171,7 +177,7 @@ final class Buckets {
   void addEntries(long[] rows, int row, long[] words, int startOffset, int endOffset) {
     for (int offset = startOffset; offset < endOffset; ) {
       if (!isLarge(rows, row) && !Runs.hasSpace(rows[row], endOffset - offset)) {
-        makeSpace(rows, row, endOffset - offset);
+        makeSpace(rows, row, endOffset - offset, Entries.getUnits(words[offset]));
       }
       long run = rows[row];
       int limitOffset = Math.min(endOffset, offset + Runs.getCapacity(run) - Runs.getSize(run));
@@ -329,9 +335,12 @@ final class Buckets {
     }
   }
 
-  private void makeSpace(long[] rows, int row, int entrySize) {
+  private void makeSpace(long[] rows, int row, int entrySize, int units) {
     int minCapacity = Runs.getSize(rows[row]) + entrySize;
-    if (!isLarge(rows, row) && minCapacity <= MAX_RUN_SIZE) {
+    if (!isLarge(rows, row)
+        && minCapacity <= MAX_RUN_SIZE
+        && (minCapacity <= units * MAX_SCANNED_SIZE
+            || LaneBounds.canRecount(rows, row + LANE_BOUNDS))) {
       moveRun(rows, row, getSmallCapacity(minCapacity));
     } else {
       sealRun(rows, row);

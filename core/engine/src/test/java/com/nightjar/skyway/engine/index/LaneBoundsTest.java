@@ -46,6 +46,20 @@ class LaneBoundsTest {
         .isEqualTo(LaneBounds.UNBOUNDED);
   }
 
+  @Test
+  void bucketThatCannotBeRecountedGetsCountersSooner() {
+    for (int count = 0; count < 49; count++) {
+      addEntry(createArea(1L << count, 1L << (count % 4), count % 16, count % 16 + 1), 1);
+    }
+    assertThat(index.isLastBoundExact()).isFalse();
+
+    for (int count = 0; count < 20; count++) {
+      addEntry(createArea(1, 1, 0, 1), 1);
+    }
+
+    assertThat(index.isLastBoundExact()).isTrue();
+  }
+
   @Property(tries = 300, seed = "1", shrinking = ShrinkingMode.OFF)
   void boundsAndCountersFollowRandomEntriesRemovalsAndHubs(@ForAll long seed) {
     new LaneBoundsTest().checkRandomBucket(new Random(seed));

@@ -10,17 +10,17 @@ The fixes since 0.4.0 were not the cause. Side by side at 8,000/s, 0.4.0 and 498
 ## Method
 
 Two secure nodes of one region ran **at the same time** on four shared cores, each with its own generator of the same rush over HTTP/2, because the host's speed changed by a factor of two within the hour.
-Old is 4983c1d4, and new is that commit with only this entry's changes, the rejected table of zones included. Figures are µs of thread CPU time for each operation, in three windows of 4 or 5 s after 45 s of load. At most 0.03 cores were stolen.
+Old is 4983c1d4, and new is that commit with only this entry's changes, the rejected table of zones included. Figures are µs of thread CPU time for each operation, in three windows of 4 to 6 s after 40 or 45 s of load. At most 0.04 cores were stolen.
 
 | generator, rate | API threads, old | new | ratio | partitions, ratio |
 |---|---|---|---|---|
 | outside, 6,000/s | 63, 72, 70 | 58, 57, 58 | 0.84 | 0.98 |
 | outside, 5,000/s | 81, 86, 83 | 71, 72, 71 | 0.86 | 0.98 |
 | `bench run`, 4,000/s | 76, 79, 80 | 69, 73, 73 | 0.92 | 0.98 |
-| `bench run`, 8,000/s, without the last three changes below | 40, 38, 41 | 36, 35, 36 | 0.89 | 1.01 |
+| `bench run`, 8,000/s, without the last change below | 40, 38, 41 | 36, 35, 36 | 0.89 | 1.01 |
 | `bench run`, profile `mixed`, 2,500/s | 96, 98, 112 | 88, 98, 100 | 0.93 | 0.99 |
 
-Five more runs overloaded the four cores while the code was compiled, so their nodes refused different shares, and they compare nothing. Their API ratios were 0.6 to 1.1. Alone at 25,000/s, one pair took 20 to 22 µs
+Four more runs overloaded the four cores while the code was compiled, so their nodes refused different shares, and they compare nothing. Their API ratios were 0.5 to 1.2. Alone at 25,000/s, one pair took 20 to 22 µs
 and 18 to 20, and a second pair, which lagged behind its schedule, 27 to 30 and 27. The outside checker passed the second row, and `skyway verify` the last one and two overloaded runs. Nothing here ran on twelve regions.
 
 ## Changes
@@ -39,7 +39,7 @@ The gains are from the profiles of the first row, in percent of the old API thre
 In a loop, parsing took 2.8 to 3.0 µs before, and 1.8, 1.9 and 2.8 after. Both builds gave equal ids, encodings, zones and messages for 339,000 plans, two thirds of them malformed. `HpackTest` compares both codecs with Netty's on mutated blocks.
 
 **Differences in behaviour.** A complete small request is no longer refused at its head when its operator's unsent answers fill the quota; its answer is charged as before. `Content-Length` headers must be equal as text.
-Response headers other than the content type are not compressed, which adds about 30 bytes while a node steers.
+Response headers other than the content type are not compressed, which adds a few dozen bytes while a node steers.
 
 ## Packets and system calls
 
@@ -52,7 +52,7 @@ Answers already shared one record and one write for each pass and connection, so
 |---|---|
 | It writes a tick's frames into one buffer. Netty's connection handler also visited every open stream at each change of writability, so a late generator became later | 41 to 46 µs an operation became 32 to 36 at 25,000/s, in one pair |
 | The dispatcher, which runs ahead of the schedule, encodes the requests | it moves 29% of the sending thread's profile; not timed alone |
-| both, side by side | 141 to 151 became 113 to 122 in the third row, and 163 to 171 became 146 to 178 for `mixed`, where both used the new generator and so show the noise |
+| both, side by side | 141 to 151 became 113 to 122 in the third row |
 
 A fifth of what remains is ZGC, a fifth the workload, and a tenth Jackson's data binding of answers. My first change of its congestion control reused a buffer that the first connection consumed, so later connections failed; see `NodeConnectorTest`.
 
@@ -79,7 +79,7 @@ The ids of 12,000 routes and polygons, at six resolutions and across the antimer
 
 ## What stands in the way
 
-**Cache misses, spread over everything.** No method has 4% of the profile. The same code takes 1.6 times its loop's time at 25,000/s, and the API threads' 20 µs become 48 to 66 at 3,000/s, evenly over all parts, because each pass starts with cold caches.
+**Cache misses, spread over everything.** No method has 4% of the profile. The same code takes 1.6 times its loop's time at 25,000/s, and the API threads' 20 µs become 48 to 66 at 3,000/s (two regions, with up to 2 cores stolen), evenly over all parts, because each pass starts with cold caches.
 So longer passes on fewer threads are worth more than shorter code.
 
 | of the new API threads at 25,000/s | % | of the partitions | % |

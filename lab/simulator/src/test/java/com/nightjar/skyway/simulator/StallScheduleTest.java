@@ -52,6 +52,21 @@ final class StallScheduleTest {
   }
 
   @Test
+  void forwardsNoCopiesWhileMostNodesHaveBacklog() {
+    startForwarding();
+    List<SimulatedProcess> processes =
+        load.script.cluster.getNodes().stream().map(SimulatedNode::getProcess).toList();
+    processes.forEach(process -> process.getRegistry().publishApiDelay(50_000));
+    load.runLoad(SECOND_MICROS / 4);
+    load.pauseNode(DENVER, 100_000);
+    load.runLoad(SECOND_MICROS / 4);
+    processes.forEach(process -> process.getRegistry().publishApiDelay(0));
+
+    // A plan that was in flight may be discarded and proposed again. Copies would be about 30.
+    assertThat(load.checkPromises().get("retried_proposals")).isLessThan(5);
+  }
+
+  @Test
   void steersClientsAwayFromRecurringStalls() {
     load.followsSteering = true;
     load.listThreads(DALLAS).forEach(thread -> load.stallRandomly(List.of(thread), 0.3, 10_000));

@@ -24,6 +24,8 @@ final class Forwarder {
   /** After this time the partition proposes a plan again. */
   private static final long MAX_RESEND_AGE_MICROS = 300_000;
 
+  private static final long MAX_GROUP_DELAY_MICROS = 20_000;
+
   private record SentProposal(Proposal proposal, long sentAtMicros) {}
 
   private final ReplicaConfig config;
@@ -80,9 +82,11 @@ final class Forwarder {
 
   /**
    * Passes to {@code proposer} what was forwarded to a region that has since stalled or failed. If
-   * that region stamps it too, the lower attempt counts.
+   * that region stamps it too, the lower attempt counts. In an overloaded group, peers often fall
+   * silent without having lost anything, and the copies would add to the load.
    */
-  void resendUnconfirmedProposals(long nowMicros, Consumer<Proposal> proposer) {
+  void resendUnconfirmedProposals(
+      long nowMicros, long groupDelayMicros, Consumer<Proposal> proposer) {
     for (int region = 0; region < unconfirmedByRegion.size(); region++) {
       ArrayDeque<SentProposal> unconfirmed = unconfirmedByRegion.get(region);
       if (unconfirmed.isEmpty()) {
@@ -95,6 +99,7 @@ final class Forwarder {
         unconfirmed.remove();
       }
       if (replicator.isPeerSilent(region)
+          && groupDelayMicros < MAX_GROUP_DELAY_MICROS
           && replicator.selectAppendingMember(stamper.canAppend()) != region) {
         List<SentProposal> lostProposals = new ArrayList<>(unconfirmed);
         unconfirmed.clear();

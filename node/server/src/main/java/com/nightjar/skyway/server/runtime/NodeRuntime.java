@@ -2,6 +2,7 @@ package com.nightjar.skyway.server.runtime;
 
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.replica.NodeStatus;
+import com.nightjar.skyway.replica.ReplicaService;
 import com.nightjar.skyway.server.configuration.ApiConfig;
 import com.nightjar.skyway.server.http.ApiServer;
 import com.nightjar.skyway.server.scheduling.StepScheduler;
@@ -131,8 +132,12 @@ public final class NodeRuntime {
         settings, preparation, startListener, isRejoining, mayHaveOutdatedLayout);
   }
 
+  public ReplicaService getService() {
+    return generations.getService();
+  }
+
   public NodeStatus getStatus() {
-    return generations.getService().getStatus();
+    return getService().getStatus();
   }
 
   /** Runs {@code action} on a new thread once a layout change has removed this node. */

@@ -22,8 +22,7 @@ final class TrainCommand implements Callable<Integer> {
   private Path directory;
 
   @Override
-  public Integer call()
-      throws IOException, ClassNotFoundException, GeneralSecurityException, InterruptedException {
+  public Integer call() throws IOException, GeneralSecurityException, InterruptedException {
     long answerCount = Training.runTraining(directory, TIME_LIMIT);
     spec.commandLine().getOut().println("The training run got " + answerCount + " answers.");
     return answerCount > 0 ? 0 : 1;

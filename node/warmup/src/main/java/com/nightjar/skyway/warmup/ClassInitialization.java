@@ -12,7 +12,7 @@ import java.util.regex.Pattern;
 final class ClassInitialization {
   private static final Pattern NODE_CLASS_NAME =
       Pattern.compile(
-          "com\\.nightjar\\.skyway\\.(model|solver|link|engine|replication|storage|replica|api|server\\.(admission|filing|flight|http|limits|read|request|runtime|scheduling|security|service|transport))\\..*");
+          "com\\.nightjar\\.skyway\\.(model|engine|replication|storage|replica|server\\.(admission|http|service|transport))\\..*");
 
   private ClassInitialization() {}
 

@@ -61,25 +61,6 @@ record Round(
     }
   }
 
-  /** Sends one part through gRPC. Returns the number of verdicts. */
-  long runGrpcRound(TemporaryCluster.ResourceConfig resourceConfig, Deadline deadline)
-      throws IOException, GeneralSecurityException, InterruptedException {
-    GeneratedWorkload workload = createWorkload(0, 1);
-    Airspace airspace = new Airspace(workload.getAirspace());
-    TemporaryCluster cluster = new TemporaryCluster(resourceConfig, config, airspace);
-    WarmUpTraffic traffic = new WarmUpTraffic(cluster.getDirectory(), maxPlansPerSecond);
-    try {
-      cluster.startAllNodes(deadline);
-      return GrpcTraffic.sendPlans(
-          cluster.getDirectory(),
-          workload.streamPlans(Instant.now().getEpochSecond(), airspace).toList(),
-          traffic::createToken);
-    } finally {
-      traffic.stopEventLoop();
-      cluster.deleteCluster();
-    }
-  }
-
   private GeneratedWorkload createWorkload(long seed, int partIndex) {
     return new GeneratedWorkload(
         new WorkloadConfig(

@@ -4,7 +4,6 @@ import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.ReferenceNetwork;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Topology;
-import com.nightjar.skyway.replica.ReplicaService;
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
 import com.nightjar.skyway.server.runtime.NodeRuntime;
 import com.nightjar.skyway.server.runtime.NodeSettings;
@@ -33,15 +32,7 @@ final class TemporaryCluster {
   record ResourceConfig(Path directory, int maxDecidingThreadCount) {}
 
   record ClusterConfig(
-      int regionCount,
-      int shardCount,
-      boolean isSecure,
-      long flushIntervalMicros,
-      boolean servesGrpc) {
-    ClusterConfig(int regionCount, int shardCount, boolean isSecure, long flushIntervalMicros) {
-      this(regionCount, shardCount, isSecure, flushIntervalMicros, /* servesGrpc= */ false);
-    }
-  }
+      int regionCount, int shardCount, boolean isSecure, long flushIntervalMicros) {}
 
   /** Pairs of regions are this far apart, so that plans overlap in flight and wait for others. */
   private static final double PAIR_ROUND_TRIP_MILLIS = 16;
@@ -68,10 +59,6 @@ final class TemporaryCluster {
 
   ClusterDirectory getDirectory() {
     return cluster;
-  }
-
-  List<ReplicaService> listServices() {
-    return runningNodes.values().stream().map(NodeRuntime::getService).toList();
   }
 
   /** Returns when every node serves, or at the deadline. */
@@ -136,19 +123,16 @@ final class TemporaryCluster {
         : ShardMap.createHashed(topology.getShardCount(), airspace);
   }
 
-  /** All nodes bind the same ports, each on its own random loopback address. */
+  /** All nodes bind the same two ports, each on its own random loopback address. */
   private static Topology createTopology(ClusterConfig config) throws IOException {
     List<Topology.Region> regions = ReferenceNetwork.REGIONS.subList(0, config.regionCount());
     ThreadLocalRandom random = ThreadLocalRandom.current();
     String network = "127.%d.%d.".formatted(random.nextInt(1, 255), random.nextInt(256));
     int peerPort;
     int apiPort;
-    int grpcPort;
     InetAddress firstAddress = InetAddress.getByName(network + 1);
     try (ServerSocket peerSocket = new ServerSocket(0, 1, firstAddress);
-        ServerSocket apiSocket = new ServerSocket(0, 1, firstAddress);
-        ServerSocket grpcSocket = new ServerSocket(0, 1, firstAddress)) {
-      grpcPort = config.servesGrpc() ? grpcSocket.getLocalPort() : 0;
+        ServerSocket apiSocket = new ServerSocket(0, 1, firstAddress)) {
       peerPort = peerSocket.getLocalPort();
       apiPort = apiSocket.getLocalPort();
     }
@@ -163,7 +147,7 @@ final class TemporaryCluster {
                 network + (nodes.size() + 1),
                 peerPort,
                 apiPort,
-                grpcPort));
+                0));
       }
     }
     return new Topology(regions, nodes);

@@ -186,7 +186,7 @@ final class WarmUpTraffic {
     return tokenByOperator.computeIfAbsent(operator, _ -> signToken(operator, Scope.PLANS));
   }
 
-  @Nullable String createToken(Plan plan) {
+  private @Nullable String createToken(Plan plan) {
     return signToken(
         plan.operator(), plan.constraints().isEmpty() ? Scope.PLANS : Scope.CONSTRAINTS);
   }

@@ -11,7 +11,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -42,15 +41,5 @@ class WarmUpTrafficTest {
     // Four occupancy reads, and one each of a duplicate, a plan, the state and the health.
     assertThat(traffic.getOkCount()).isEqualTo(plans.size() + 8);
     assertThat(directory).isEmptyDirectory();
-  }
-
-  @Test
-  void getsVerdictsThroughGrpc(@TempDir Path directory) throws Exception {
-    long verdictCount =
-        Training.GRPC_ROUND.runGrpcRound(
-            new TemporaryCluster.ResourceConfig(directory.resolve("warm-up"), 1),
-            new Deadline(Duration.ofMinutes(1)));
-
-    assertThat(verdictCount).isGreaterThan(100);
   }
 }

@@ -2,7 +2,6 @@ package com.nightjar.skyway.server.runtime;
 
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.replica.NodeStatus;
-import com.nightjar.skyway.replica.ReplicaService;
 import com.nightjar.skyway.server.configuration.ApiConfig;
 import com.nightjar.skyway.server.http.ApiServer;
 import com.nightjar.skyway.server.scheduling.StepScheduler;
@@ -132,12 +131,8 @@ public final class NodeRuntime {
         settings, preparation, startListener, isRejoining, mayHaveOutdatedLayout);
   }
 
-  public ReplicaService getService() {
-    return generations.getService();
-  }
-
   public NodeStatus getStatus() {
-    return getService().getStatus();
+    return generations.getService().getStatus();
   }
 
   /** Runs {@code action} on a new thread once a layout change has removed this node. */

@@ -176,3 +176,31 @@ Each row is one run of each workload, with three secure nodes at 40,000/s on a s
 | warm-up with `incident` (the rush: 36 s, 36 and 0.21) | 43; 33 | 48; 45 | 0.36; 0.25 |
 | training and warm-up with `mixed` | 42; 43 | 43; 47 | 0.17; 0.22 |
 | **and no wait for HTTP/1.1** | 25; 21 | 23; 20 | 0.11; 0.11 |
+
+# Release 0.5.0: the branches of a busy node
+
+Compilation coincided with 43% of the slowest plans at 60,000/s. On twelve machines, C2 takes 0.01 to 0.05 core at 40,000/s, and 0.06 to 0.19 in an overload.
+
+Three secure nodes shared four cores with the checker's generator, at 4,000/s for 30 s. A node that kept up had about 40 deoptimizations and 300 compilations by C2.
+An overloaded one had 58 to 67 deoptimizations, of these kinds:
+
+| kind | examples |
+|---|---|
+| queueing and refusing, 7 to 18 of them | `FairQueue`, `AdmissionPolicy`, `Router.admitRequest` |
+| two threads in one counter | `DoubleAdder.add`, which is inlined in `Router.completeResponse` |
+| the first use of another query class | `Query.isLarge`, `QueryRouter.routeQuery`, `ReadSlicer.evaluateQuery` |
+| a fuller airspace, or older plans | `CellRuleCheck.checkCell`, `OrderedPlans.findPlanAtPosition` |
+| takeovers and forwards, 1 to 6 | `StreamReplica.mergeSegment`, `AppendPolicy.selectAppendingMember` |
+
+The commit "Train the compiler on stalls, refusals, contended counters and gRPC" added those cases to the training run, which costs a start nothing. It also initialized the packages that `ClassInitialization` misses.
+**It showed no gain, and was reverted.** Only the measured node had a full warm-up, and from second 8 it shared one core with three spinning processes for 2 s in every 5. Every run passed the checker.
+
+| | deoptimizations | C2's seconds: before the load; in it | p99, ms |
+|---|---|---|---|
+| before; peers without a warm-up | 58; 62 | 30, 30; 2.2, 2.9 | 261; 18,414 |
+| after, but the training ended before its overload | 67; 58 | 30, 29; 3.7, 1.8 | 14,903; 18,758 |
+| before; peers with 12 s of warm-up | 37 | 19; 2.7 | 183 |
+| after, with the overload first | 32 | 40; 3.6 | 13,078 |
+
+**These runs decide nothing.** The host's load average was 65 to 105, four of the six runs were overloaded from their first second, and every training run ended at its limit of 60 s, after about a third of its traffic.
+The last row's doubled compilation before the load is unexplained. Repeat the pair on a machine of its own, with a complete training run. A build on four cores never reaches the training's crash, either.

@@ -125,6 +125,7 @@ Of 1,070 simulator seeds at four commits, one ended in a layout change's timeout
 
 ## What remains
 
+- The signal now includes stalls, and a node hands off its own plans as [whole submissions](stalling-nodes.md).
 - [An overloaded shard](bug-overloaded-shard-collapses.md) now limits its parts, but not in time for a sudden large step.
 - No node can pass on its entries. A machine that is too slow for those alone only stops serving clients.
 - The national corridor network gives one shard 8% of all plans, and a link to every other shard. Unawaited votes and pings take about 30 packets a second on each used link, in each direction.

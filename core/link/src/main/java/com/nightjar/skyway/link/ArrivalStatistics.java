@@ -15,7 +15,7 @@ final class ArrivalStatistics {
   /** The longest time that a bottleneck is assumed to take for one packet. */
   private static final long MAX_PACKET_MICROS = 5_000;
 
-  /** Exceeds the drift between two clocks. */
+  /** Exceeds the drift between two clocks, unless one is slewed; see {@link #limitQueueDelay}. */
   private static final double QUEUE_DECAY_RATE = 0.01;
 
   private static final long CARRIER_CHANGE_MICROS = 500_000;
@@ -87,6 +87,11 @@ final class ArrivalStatistics {
    */
   boolean hasQueue() {
     return queueMicros > MAX_QUEUE_MICROS;
+  }
+
+  /** Takes a bound that does not depend on the difference between the two clocks. */
+  void limitQueueDelay(long maxMicros) {
+    queueMicros = Math.min(queueMicros, (double) maxMicros);
   }
 
   void ignoreGaps(long nowMicros) {

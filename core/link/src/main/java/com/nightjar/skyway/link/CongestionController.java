@@ -50,6 +50,11 @@ final class CongestionController {
   private static final double FAIRNESS_BYTES_PER_MICRO = 0.01;
 
   private final QueueDelayFilter delays = new QueueDelayFilter();
+
+  /** A one-way delay also grows while NTP slews either clock, whereas a round trip does not. */
+  private final QueueDelayFilter roundTrips = new QueueDelayFilter();
+
+  private long roundTripQueueMicros;
   private final double[] deliveryRates = new double[CYCLE_ROUND_COUNT];
   private double bytesPerMicro = MIN_UNCONGESTED_BYTES_PER_MICRO;
   private double capacity = MIN_BYTES_PER_MICRO;
@@ -88,6 +93,11 @@ final class CongestionController {
     return queueMicros;
   }
 
+  /** Returns the queueing delay of the last round trip, which bounds that of each direction. */
+  long getRoundTripQueueMicros() {
+    return roundTripQueueMicros;
+  }
+
   /** Congestion returns at once if the traffic exceeds a capacity that was measured recently. */
   void recordUnsentBytes(long nowMicros, long byteCount) {
     if (nowMicros < memoryExpiryMicros && byteCount > bytesPerMicro * MAX_UNSENT_MICROS) {
@@ -121,6 +131,8 @@ final class CongestionController {
     roundTripMicros += (sampleMicros - roundTripMicros) / 8;
     int delayMicros = outboundMicros - clockOffsetMicros;
     delays.addSample(nowMicros, delayMicros, MAX_QUEUE_MICROS);
+    roundTrips.addSample(nowMicros, sampleMicros, MAX_QUEUE_MICROS);
+    roundTripQueueMicros = roundTrips.getQueueMicros(sampleMicros);
     // A round lasts from its first feedback, so it outlasts the echoes that waited in a pause.
     roundEndMicros = Math.min(roundEndMicros, nowMicros + MIN_ROUND_MICROS);
     if (nowMicros >= roundEndMicros
@@ -145,7 +157,7 @@ final class CongestionController {
     double deliveredShare =
         ((end.receivedPacketCount - roundStart.receivedPacketCount) / arrivalMicros)
             / ((end.echoedPacketNumber - roundStart.echoedPacketNumber) / sendMicros);
-    queueMicros = delays.finishInterval(Long.MAX_VALUE);
+    queueMicros = delays.finishInterval(roundTrips.finishInterval(Long.MAX_VALUE));
     boolean hasQueue = queueMicros > MAX_QUEUE_MICROS;
     double shortfall =
         (hasQueue ? MIN_DELIVERED_SHARE_WITH_QUEUE : MIN_DELIVERED_SHARE) - deliveredShare;

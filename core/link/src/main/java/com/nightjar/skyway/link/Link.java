@@ -245,6 +245,7 @@ public final class Link {
     if (inbound.echoedPacketNumber - echoedPacketNumber > 0) {
       echoedPacketNumber = inbound.echoedPacketNumber;
       congestion.recordFeedback(nowMicros, inbound);
+      arrivals.limitQueueDelay(congestion.getRoundTripQueueMicros());
       repairs.recordFeedback(nowMicros, inbound);
     }
   }

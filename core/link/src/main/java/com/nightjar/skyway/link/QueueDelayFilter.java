@@ -11,12 +11,8 @@ final class QueueDelayFilter {
   /** A delay that changes by less than this in a period is not that of a growing queue. */
   private static final long MAX_DRIFT_MICROS = PERIOD_MICROS / 1_000;
 
-  private static final int MIN_STEADY_INTERVAL_COUNT = 3;
-
   private long baseMicros = Long.MAX_VALUE;
   private long intervalMinMicros = Long.MAX_VALUE;
-  private long steadyMicros;
-  private int steadyIntervalCount;
   private long periodMinMicros = Long.MAX_VALUE;
   private long previousPeriodMinMicros;
   private long periodStartMicros = Long.MIN_VALUE / 4;
@@ -36,18 +32,19 @@ final class QueueDelayFilter {
     }
   }
 
+  /** Returns the queueing delay of one sample that has been added. */
+  long getQueueMicros(long delayMicros) {
+    return delayMicros - baseMicros;
+  }
+
   /**
    * Returns the queueing delay of the samples since the previous call, of which there must be one.
-   * A delay above {@code maxSteadyMicros} that stays constant becomes the base.
+   * Whatever exceeds {@code maxQueueMicros} is the drift of a clock, and raises the base.
    */
-  long finishInterval(long maxSteadyMicros) {
-    if (intervalMinMicros - baseMicros <= maxSteadyMicros
-        || Math.abs(intervalMinMicros - steadyMicros) > MAX_DRIFT_MICROS) {
-      steadyMicros = intervalMinMicros;
-      steadyIntervalCount = 0;
-    } else if (++steadyIntervalCount == MIN_STEADY_INTERVAL_COUNT) {
-      baseMicros = intervalMinMicros;
-      periodMinMicros = intervalMinMicros;
+  long finishInterval(long maxQueueMicros) {
+    if (intervalMinMicros - baseMicros > maxQueueMicros) {
+      baseMicros = intervalMinMicros - maxQueueMicros;
+      periodMinMicros = Math.max(periodMinMicros, baseMicros);
     }
     long delayMicros = Math.max(0, intervalMinMicros - baseMicros);
     intervalMinMicros = Long.MAX_VALUE;

@@ -2,7 +2,6 @@ package com.nightjar.skyway.link;
 
 import static com.nightjar.skyway.link.LinkPair.SECOND_MICROS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nightjar.skyway.link.Link.PacketKind;
 import java.nio.ByteBuffer;
@@ -126,23 +125,29 @@ final class LinkTest {
     assertThat(sender.getPacketCount(PacketKind.RETRANSMISSION)).isZero();
   }
 
-  /** chrony slews a clock by up to 8.3%. See journal/bug-slewed-clock-counts-as-congestion.md. */
-  @Test
-  void stillTakesSlewedClockForCongestion() {
-    sender.setMegabitsPerSecond(20);
-    sender.clockSkew = 0.083;
-
-    assertThatThrownBy(this::requireNoCongestion).isInstanceOf(AssertionError.class);
-  }
-
-  private void requireNoCongestion() {
-    for (int step = 0; step < 600; step++) {
-      pair.runFor(50_000);
-      for (LinkPair.End end : List.of(pair.first, pair.second)) {
-        assertThat(end.getLinkState().isCongested()).isFalse();
-        assertThat(end.getLinkState().isInboundDelayed()).isFalse();
+  /** chrony slews a clock by up to 8.3%. */
+  @ParameterizedTest
+  @CsvSource({"0.083, 20", "-0.083, 20", "0.083, 0.2", "-0.083, 0.2", "0.02, 20", "-0.02, 0.2"})
+  void takesNoSlewedClockForCongestion(double clockSkew, double megabitsPerSecond) {
+    sender.setMegabitsPerSecond(megabitsPerSecond);
+    for (double skew : new double[] {clockSkew, 0}) {
+      sender.clockSkew = skew;
+      for (int step = 0; step < 600; step++) {
+        pair.runFor(50_000);
+        for (LinkPair.End end : List.of(pair.first, pair.second)) {
+          assertThat(end.getLinkState().isCongested()).isFalse();
+          assertThat(end.getLinkState().isInboundDelayed()).isFalse();
+        }
       }
     }
+    assertThat(sender.getExtraDelayMicros(1)).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.083, 50000", "-0.083, 50000", "0.083, 2000000", "-0.083, 2000000"})
+  void fillsSaturatedPathWhileClockIsSlewed(double clockSkew, long queueMicros) {
+    sender.clockSkew = clockSkew;
+    fillsSaturatedPathWithoutFloodingItAndRecovers(15, queueMicros);
   }
 
   @Test

@@ -12,6 +12,12 @@ final class ArrivalStatistics {
 
   private static final long MAX_QUEUE_MICROS = 12_000;
 
+  /**
+   * A loss within this time of a packet that is this late is the overflow of a buffer, as on a
+   * saturated host. See journal/link-cost.md.
+   */
+  private static final long MAX_LATENESS_MICROS = 8_000;
+
   /** The longest time that a bottleneck is assumed to take for one packet. */
   private static final long MAX_PACKET_MICROS = 5_000;
 
@@ -33,6 +39,12 @@ final class ArrivalStatistics {
 
   private long reorderEndMicros = Long.MIN_VALUE;
   private double queueMicros;
+
+  /** The delay of the highest packet above the recent minimum, whatever its cause. */
+  private double latenessMicros;
+
+  private long lateAtMicros = Long.MIN_VALUE;
+  private boolean isNearLatePacket;
   private int sampleSize;
   private double runCount;
   private double lostCount;
@@ -51,7 +63,10 @@ final class ArrivalStatistics {
       return false;
     }
 
+    boolean followsLatePacket = isNearLatePacket;
     updateQueueDelay((int) nowMicros - highestArrivalMicros, header.sentMicros - highestSentMicros);
+    lateAtMicros = latenessMicros > MAX_LATENESS_MICROS ? nowMicros : lateAtMicros;
+    isNearLatePacket = nowMicros <= lateAtMicros + MAX_LATENESS_MICROS;
     highestPacketNumber = header.packetNumber;
     highestSentMicros = header.sentMicros;
     highestArrivalMicros = (int) nowMicros;
@@ -60,7 +75,10 @@ final class ArrivalStatistics {
       // Repair packets would fill the socket sooner, and a lower rate would prolong the backlog.
 
       packetCount += skippedCount;
-    } else if (skippedCount > 0 && skippedCount <= MAX_RUN_LENGTH && !hasQueue()) {
+    } else if (skippedCount > 0
+        && skippedCount <= MAX_RUN_LENGTH
+        && !followsLatePacket
+        && !isNearLatePacket) {
       // Repair packets help against random loss, and would only add to a full queue.
       lossExpiryMicros = nowMicros + LOSS_MEMORY_MICROS;
       runCount++;
@@ -92,6 +110,7 @@ final class ArrivalStatistics {
   /** Takes a bound that does not depend on the difference between the two clocks. */
   void limitQueueDelay(long maxMicros) {
     queueMicros = Math.min(queueMicros, (double) maxMicros);
+    latenessMicros = Math.min(latenessMicros, (double) maxMicros);
   }
 
   void ignoreGaps(long nowMicros) {
@@ -115,12 +134,10 @@ final class ArrivalStatistics {
 
   private void updateQueueDelay(int arrivalGapMicros, int sendGapMicros) {
     long riseMicros = (long) arrivalGapMicros - sendGapMicros;
+    double decayMicros = Math.max(0, arrivalGapMicros) * QUEUE_DECAY_RATE;
+    latenessMicros = Math.max(0, latenessMicros + riseMicros - decayMicros);
     queueMicros =
-        Math.max(
-            0,
-            queueMicros
-                + (riseMicros > MAX_PACKET_MICROS ? 0 : riseMicros)
-                - Math.max(0, arrivalGapMicros) * QUEUE_DECAY_RATE);
+        Math.max(0, queueMicros + (riseMicros > MAX_PACKET_MICROS ? 0 : riseMicros) - decayMicros);
   }
 
   /** Is the mean of geometrically distributed lengths, but single losses cannot hide long runs. */

@@ -285,8 +285,7 @@ public final class Link {
         count--) {
       long start =
           sendBuffer.findWindowStart(
-              repairs.getWindowSize(nowMicros, sourceCount),
-              nowMicros - RepairPolicy.MAX_SYMBOL_AGE_MICROS);
+              repairs.getWindowSize(), nowMicros - RepairPolicy.MAX_SYMBOL_AGE_MICROS);
       outbound.repairIndex++;
       outbound.sequence = (int) start;
       outbound.windowSize = (int) (sendBuffer.getSentEnd() - start);

@@ -2,7 +2,7 @@ package com.nightjar.skyway.link;
 
 /**
  * Chooses how many repair packets accompany a batch of source packets, and how many symbols they
- * cover. There are none while no link of the group loses packets.
+ * cover. There are none while no link of the group loses packets, and few while only others do.
  */
 final class RepairPolicy {
   /** An older symbol is retransmitted about as soon as it would be repaired. */
@@ -17,6 +17,9 @@ final class RepairPolicy {
   /** Bounds the cost of long runs to about 10 Mbit/s. */
   private static final double MAX_RUN_REPAIRS_PER_MICRO = 850e-6;
 
+  /** While only other links lose packets, a first loss waits this long instead of a round trip. */
+  private static final long PRECAUTION_INTERVAL_MICROS = 20_000;
+
   private static final int MAX_REPAIRS_PER_SOURCE = 3;
   private static final int WINDOW_RUN_COUNT = 10;
 
@@ -25,10 +28,14 @@ final class RepairPolicy {
   private int reportedRunLength;
   private long batchMicros;
   private double runCredit;
+  private long precautionMicros;
+  private int uncoveredCount;
+  private int windowSize;
 
   RepairPolicy(LinkGroup group, long nowMicros) {
     this.group = group;
     this.batchMicros = nowMicros;
+    this.precautionMicros = nowMicros;
   }
 
   void recordFeedback(long nowMicros, PacketHeader header) {
@@ -43,26 +50,33 @@ final class RepairPolicy {
   int allocateRepairs(long nowMicros, int sourceCount) {
     long elapsedMicros = nowMicros - batchMicros;
     batchMicros = nowMicros;
-    int runLength = getRunLength(nowMicros);
-    if (runLength == 0) {
-      return 0;
+    if (reportedRunLength == 0) {
+      return allocatePrecaution(nowMicros, sourceCount);
     }
+    windowSize = 2 * sourceCount + WINDOW_RUN_COUNT * reportedRunLength;
     double meanLossCount = (sourceCount + 1) * runsPerPacket;
     int batchCount = (int) Math.ceil(meanLossCount + DEVIATION_COUNT * Math.sqrt(meanLossCount));
     runCredit +=
-        elapsedMicros * Math.min((runLength - 1) / RUN_REPAIR_MICROS, MAX_RUN_REPAIRS_PER_MICRO);
+        elapsedMicros
+            * Math.min((reportedRunLength - 1) / RUN_REPAIR_MICROS, MAX_RUN_REPAIRS_PER_MICRO);
     int runCount = (int) runCredit;
     runCredit -= runCount;
     return Math.clamp(Math.max(batchCount, runCount), 1, MAX_REPAIRS_PER_SOURCE * sourceCount);
   }
 
-  int getWindowSize(long nowMicros, int sourceCount) {
-    return Math.min(
-        2 * sourceCount + WINDOW_RUN_COUNT * getRunLength(nowMicros),
-        LinearCombination.MAX_WINDOW_SIZE);
+  /** Returns how many symbols the repair packets of the last allocation cover. */
+  int getWindowSize() {
+    return Math.min(windowSize, LinearCombination.MAX_WINDOW_SIZE);
   }
 
-  private int getRunLength(long nowMicros) {
-    return Math.max(reportedRunLength, group.hasRecentLoss(nowMicros) ? 1 : 0);
+  private int allocatePrecaution(long nowMicros, int sourceCount) {
+    uncoveredCount = Math.min(uncoveredCount + sourceCount, LinearCombination.MAX_WINDOW_SIZE);
+    if (!group.hasRecentLoss(nowMicros) || nowMicros < precautionMicros) {
+      return 0;
+    }
+    precautionMicros = nowMicros + PRECAUTION_INTERVAL_MICROS;
+    windowSize = uncoveredCount;
+    uncoveredCount = 0;
+    return 1;
   }
 }

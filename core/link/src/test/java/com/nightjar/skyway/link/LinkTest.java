@@ -164,6 +164,33 @@ final class LinkTest {
   }
 
   @Test
+  void startsNoRepairPacketsForOverflowsOfStalledTunnel() {
+    sender.path.socketCapacity = 60;
+    sender.path.reportsOverflows = false;
+    for (int step = 0; step < 20; step++) {
+      pair.second.pausedUntilMicros = pair.nowMicros + 45_000;
+      pair.runFor(SECOND_MICROS);
+    }
+
+    assertThat(sender.getPacketCount(PacketKind.RETRANSMISSION)).isPositive();
+    assertThat(sender.getPacketCount(PacketKind.REPAIR)).isZero();
+    assertThat(pair.second.getPacketCount(PacketKind.REPAIR)).isZero();
+  }
+
+  @Test
+  void repairsFirstLossWithFewPacketsWhileOnlyAnotherLinkLoses() {
+    pair.second.path.lossRate = 0.02;
+    pair.runFor(10 * SECOND_MICROS);
+    assertThat(sender.getPacketCount(PacketKind.REPAIR)).isBetween(400L, 500L);
+
+    sender.path.pendingDropCount = 1;
+    pair.runFor(SECOND_MICROS);
+
+    assertThat(sender.getExtraDelayMicros(1)).isLessThanOrEqualTo(20_000);
+    assertThat(sender.getPacketCount(PacketKind.RETRANSMISSION)).isZero();
+  }
+
+  @Test
   void sendsNothingWhileIdle() {
     pair.verifyCompleteDelivery(SECOND_MICROS);
     measureMegabitsPerSecond(0, 10);

@@ -14,6 +14,10 @@ final class SimulatedPath {
   long delayMicros = 40_000;
   double lossRate;
   int meanRunLength = 1;
+
+  /** This many next packets are lost. */
+  int pendingDropCount;
+
   double reorderRate;
   long reorderMicros = 5_000;
   double duplicationRate;
@@ -23,6 +27,9 @@ final class SimulatedPath {
 
   /** A poll finds at most this many packets, as in a socket's buffer. */
   int socketCapacity = Integer.MAX_VALUE;
+
+  /** False for a buffer whose drops the receiver cannot see, such as that of a tunnel. */
+  boolean reportsOverflows = true;
 
   boolean hasOverflowed;
   long sentBytes;
@@ -62,13 +69,17 @@ final class SimulatedPath {
       if (++polledCount <= socketCapacity) {
         return ByteBuffer.wrap(bytes);
       }
-      hasOverflowed = true;
+      hasOverflowed = reportsOverflows;
     }
     polledCount = 0;
     return null;
   }
 
   private boolean drawLoss() {
+    if (pendingDropCount > 0) {
+      pendingDropCount--;
+      return true;
+    }
     isLosing =
         random.nextDouble()
             < (isLosing && meanRunLength > 1 ? 1 - 1.0 / meanRunLength : lossRate / meanRunLength);

@@ -19,6 +19,7 @@ final class FrameSender {
 
     long sentAtMicros = Timing.DISTANT_PAST_MICROS;
     long sentChangeCount;
+    int sentRelayMask;
     long sentVoteCount;
     long voteDeadlineMicros = Long.MAX_VALUE;
   }
@@ -129,6 +130,7 @@ final class FrameSender {
     return isDue(outbox.sentAtMicros + intervalMicros)
         || isVoteDue(outbox)
         || outbox.sentChangeCount != member.changeCount
+        || outbox.sentRelayMask != frames.getRelayMask(link.peer)
         || !outbox.requests.isEmpty();
   }
 
@@ -160,7 +162,7 @@ final class FrameSender {
    * closes a stream only with the entries through its limits, and a fetch takes longer.
    */
   private int selectPushedStreams(PeerLink link) {
-    int pushedMask = leaderMask | link.getReport().relayMask();
+    int pushedMask = leaderMask | selectRelayedStreams(link);
     for (int mask = fencedMask; mask != 0; mask &= mask - 1) {
       int stream = Integer.numberOfTrailingZeros(mask);
       Fence fence = leaders.get(stream).stream.getFences().fence();
@@ -168,7 +170,23 @@ final class FrameSender {
         pushedMask = MemberMasks.addMember(pushedMask, stream);
       }
     }
-    return pushedMask & MemberMasks.createFullMask(leaders.size());
+    return pushedMask;
+  }
+
+  /**
+   * A leader that stalls is late everywhere, and then sends its backlog itself. So a request counts
+   * only if the peer has repeated it since the leader was last late here.
+   */
+  private int selectRelayedStreams(PeerLink link) {
+    int relayMask = link.getReport().relayMask() & MemberMasks.createFullMask(leaders.size());
+    for (int mask = relayMask; mask != 0; mask &= mask - 1) {
+      int stream = Integer.numberOfTrailingZeros(mask);
+      if (peers.getLink(leaders.get(stream).stream.getLeader()).lateAtMicros
+          >= link.getEchoedMicros()) {
+        relayMask = MemberMasks.removeMember(relayMask, stream);
+      }
+    }
+    return relayMask;
   }
 
   /** Stops the cursors that the peer no longer needs, and returns whether any has an update. */
@@ -221,6 +239,7 @@ final class FrameSender {
     outbox.requests.clear();
     outbox.voteDeadlineMicros = Long.MAX_VALUE;
     outbox.sentVoteCount = voteCount;
+    outbox.sentRelayMask = frame.report().relayMask();
     outbox.sentAtMicros = clock.getNowMicros();
     outbox.sentChangeCount = member.changeCount;
   }

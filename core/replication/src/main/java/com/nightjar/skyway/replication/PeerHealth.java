@@ -49,6 +49,8 @@ final class PeerHealth {
                   + member.flushIntervalMicros
                   + member.deferralMicros) {
         lowLagMask = MemberMasks.addMember(lowLagMask, link.peer);
+      } else {
+        link.lateAtMicros = now;
       }
       if (link.peer != member.memberIndex
           && (latenessMicros > getFenceTimeoutMicros() + getCongestionAllowanceMicros(link)

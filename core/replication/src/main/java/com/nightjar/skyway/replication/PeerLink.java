@@ -15,6 +15,9 @@ final class PeerLink {
   /** The lags by the monotonic clocks, which a step of a position clock does not raise. */
   final LagHistory frameAges = new LagHistory();
 
+  /** The last time at which the peer was missing from {@link PeerHealth#getLowLagMask}. */
+  long lateAtMicros = Timing.DISTANT_PAST_MICROS;
+
   /** The lowest tail reported with the current promise. Any such tail completes the promise. */
   private final LogTail[] promiseTails;
 

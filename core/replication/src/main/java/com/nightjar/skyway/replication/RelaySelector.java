@@ -35,10 +35,7 @@ final class RelaySelector {
       if (relay >= 0) {
         relayMasks[relay] = MemberMasks.addMember(relayMasks[relay], stream.stream);
       }
-      if (relay != relayPeers[stream.stream]) {
-        relayPeers[stream.stream] = relay;
-        member.changeCount++;
-      }
+      relayPeers[stream.stream] = relay;
     }
   }
 

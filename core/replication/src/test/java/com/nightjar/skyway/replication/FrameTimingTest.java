@@ -64,6 +64,18 @@ class FrameTimingTest {
   }
 
   @Test
+  void relaysNoBacklogOfLeaderThatStalls() {
+    VerdictTimer timer = new VerdictTimer(1, 3_000);
+    timer.payloadBytesByMember = member -> member == 5 ? 2_000 : 16;
+    timer.submitIntervalMicros = 200;
+    long steadyBytes = countBytesOfOtherMembers(timer, 5);
+
+    timer.pauseRepeatedly(5, 60_000, 250_000);
+
+    assertThat(countBytesOfOtherMembers(timer, 5)).isLessThan(steadyBytes * 12 / 10);
+  }
+
+  @Test
   void stopsDeferringFramesToSubstituteOfCrashedVoters() {
     group.appendIntervalMicros = 100;
     group.getMember(3).crashProcess();
@@ -114,6 +126,14 @@ class FrameTimingTest {
     // The logs retain 8 MB.
     assertThat(countBulkBytes()).isLessThan(2 << 20);
     group.verifyConvergence();
+  }
+
+  private static long countBytesOfOtherMembers(VerdictTimer timer, int excludedMember) {
+    long[][] wireBytes = timer.connections.wireBytes;
+    Arrays.stream(wireBytes).forEach(row -> Arrays.fill(row, 0));
+    timer.runLoad(SECOND_MICROS);
+    Arrays.fill(wireBytes[excludedMember], 0);
+    return Arrays.stream(wireBytes).flatMapToLong(Arrays::stream).sum();
   }
 
   private long countBulkBytes() {

@@ -189,13 +189,6 @@ final class FrameSender {
     return relayMask;
   }
 
-  /** Every voter with a fence pushes the stream, so none adds what the owner sends later. */
-  private long getMaxPushedIndex(PeerLink link, int stream) {
-    return MemberMasks.containsMember(leaderMask | selectRelayedStreams(link), stream)
-        ? Long.MAX_VALUE
-        : leaders.get(stream).stream.getFences().fence().index();
-  }
-
   /** Stops the cursors that the peer no longer needs, and returns whether any has an update. */
   private boolean updateCursors(PeerLink link, Outbox outbox) {
     int pushedMask = selectPushedStreams(link);
@@ -231,8 +224,7 @@ final class FrameSender {
                 .createNextSegment(
                     leaders.get(stream).stream,
                     link.getStreamReport(stream),
-                    Math.min(remainingBytes, pushBytes),
-                    getMaxPushedIndex(link, stream));
+                    Math.min(remainingBytes, pushBytes));
         segments.add(segment);
         remainingBytes -= segment.getByteCount();
         pushBytes -= segment.getByteCount();

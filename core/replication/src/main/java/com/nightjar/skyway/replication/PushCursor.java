@@ -30,9 +30,7 @@ final class PushCursor {
         : 0;
   }
 
-  /** The segment ends at or before {@code maxIndex}, unless only a horizon or a seal is unsent. */
-  Segment createNextSegment(
-      StreamReplica stream, StreamReport peerReport, int maxBytes, long maxIndex) {
+  Segment createNextSegment(StreamReplica stream, StreamReport peerReport, int maxBytes) {
     StreamLog log = stream.log;
     if (!isActive || !log.containsEntry(sentIndex, sentBallot)) {
       long commonIndex = log.findCommonIndex(peerReport.tail());
@@ -45,16 +43,9 @@ final class PushCursor {
     if (peerReport.tail().index() > sentIndex) {
       sentIndex = Math.max(sentIndex, log.findCommonIndex(peerReport.tail()));
     }
-    long unsentBytes = getUnsentBytes(log);
-    long excludedBytes =
-        log.getPackedEntries()
-            .getByteCountAfter(Math.clamp(maxIndex, sentIndex, log.getLastIndex()));
     Segment segment =
         stream.createSegment(
-            sentIndex,
-            unsentBytes <= MAX_EXEMPT_BYTES
-                ? MAX_EXEMPT_BYTES
-                : (int) Math.min(maxBytes, unsentBytes - excludedBytes));
+            sentIndex, getUnsentBytes(log) <= MAX_EXEMPT_BYTES ? MAX_EXEMPT_BYTES : maxBytes);
     sentIndex = segment.getLastIndex();
     sentBallot = log.getBallot(sentIndex);
     sentWatermark = stream.getWatermark();

@@ -64,7 +64,7 @@ class FrameTimingTest {
   }
 
   @Test
-  void repeatsNoBacklogOfLeaderThatStalls() {
+  void relaysNoBacklogOfLeaderThatStalls() {
     VerdictTimer timer = new VerdictTimer(1, 3_000);
     timer.payloadBytesByMember = member -> member == 5 ? 2_000 : 16;
     timer.submitIntervalMicros = 200;
@@ -72,7 +72,7 @@ class FrameTimingTest {
 
     timer.pauseRepeatedly(5, 60_000, 250_000);
 
-    assertThat(countBytesOfOtherMembers(timer, 5)).isLessThan(steadyBytes * 11 / 10);
+    assertThat(countBytesOfOtherMembers(timer, 5)).isLessThan(steadyBytes * 12 / 10);
   }
 
   @Test

@@ -54,11 +54,6 @@ final class FrameFactory {
         clock.getWallMicros(), suspectMask, member.createRecoveryReport(), reports);
   }
 
-  /** Returns the {@link PeerReport#relayMask} of the next frame to {@code peer}. */
-  int getRelayMask(int peer) {
-    return relays.getRelayMask(peer);
-  }
-
   /** {@code gapMicros} bounds how long the entries in {@code segments} have waited. */
   Frame createFrame(
       PeerLink link,

@@ -19,7 +19,6 @@ final class FrameSender {
 
     long sentAtMicros = Timing.DISTANT_PAST_MICROS;
     long sentChangeCount;
-    int sentRelayMask;
     long sentVoteCount;
     long voteDeadlineMicros = Long.MAX_VALUE;
   }
@@ -130,7 +129,6 @@ final class FrameSender {
     return isDue(outbox.sentAtMicros + intervalMicros)
         || isVoteDue(outbox)
         || outbox.sentChangeCount != member.changeCount
-        || outbox.sentRelayMask != frames.getRelayMask(link.peer)
         || !outbox.requests.isEmpty();
   }
 
@@ -239,7 +237,6 @@ final class FrameSender {
     outbox.requests.clear();
     outbox.voteDeadlineMicros = Long.MAX_VALUE;
     outbox.sentVoteCount = voteCount;
-    outbox.sentRelayMask = frame.report().relayMask();
     outbox.sentAtMicros = clock.getNowMicros();
     outbox.sentChangeCount = member.changeCount;
   }

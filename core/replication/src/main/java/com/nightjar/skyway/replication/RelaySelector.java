@@ -35,7 +35,10 @@ final class RelaySelector {
       if (relay >= 0) {
         relayMasks[relay] = MemberMasks.addMember(relayMasks[relay], stream.stream);
       }
-      relayPeers[stream.stream] = relay;
+      if (relay != relayPeers[stream.stream]) {
+        relayPeers[stream.stream] = relay;
+        member.changeCount++;
+      }
     }
   }
 

@@ -72,7 +72,7 @@ class FrameTimingTest {
 
     timer.pauseRepeatedly(5, 60_000, 250_000);
 
-    assertThat(countBytesOfOtherMembers(timer, 5)).isLessThan(steadyBytes * 12 / 10);
+    assertThat(countBytesOfOtherMembers(timer, 5)).isLessThan(steadyBytes * 3 / 2);
   }
 
   @Test

@@ -36,3 +36,5 @@ gets most of the saving, because most buckets become large late. The default hea
 - More frequent compaction would free the 40 bytes of cancelled plans, for an estimated 0.6 µs a plan. The purge gets a third of that for almost nothing.
 
 Not tried: boxes of 32 bits for the usual one to three cells, which would save about 50 bytes, and rows without the operator and the replacement, 12.
+
+[lane-bounds.md](lane-bounds.md) later replaced the mode for a large index.

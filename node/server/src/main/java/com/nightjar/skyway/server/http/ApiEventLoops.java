@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -28,6 +29,9 @@ import java.util.function.Supplier;
  * journal/run-to-completion.md.
  */
 final class ApiEventLoops extends MultithreadEventLoopGroup {
+  /** At a verdict's usual latency, this is about 500 requests a second. */
+  private static final int MIN_BATCHED_REQUEST_COUNT = 32;
+
   private record LoopUsage(ScheduledEventLoop eventLoop, AtomicInteger connectionCount) {}
 
   private final int grpcPort;
@@ -38,6 +42,7 @@ final class ApiEventLoops extends MultithreadEventLoopGroup {
   private final StepScheduler scheduler;
   private final TaskGroup taskGroup = new TaskGroup();
   private final AtomicLong pollIntervalNanos;
+  private final AtomicBoolean isBatching;
   private volatile Consumer<Channel> onGrpcConnection = _ -> {};
 
   ApiEventLoops(int eventLoopCount, int grpcPort, StepScheduler scheduler) {
@@ -47,18 +52,20 @@ final class ApiEventLoops extends MultithreadEventLoopGroup {
   ApiEventLoops(
       int eventLoopCount, int grpcPort, ConnectionLimit grpcLimit, StepScheduler scheduler) {
     AtomicLong intervalNanos = new AtomicLong();
+    AtomicBoolean isBatching = new AtomicBoolean(true);
     Supplier<ScheduledEventLoop> loopFactory =
         () ->
             new ScheduledEventLoop(
                 scheduler,
                 StepTask.Priority.API,
-                intervalNanos::get,
+                () -> isBatching.get() ? intervalNanos.get() : 0,
                 () -> intervalNanos.get() * 3 / 2);
     super(eventLoopCount, ImmediateExecutor.INSTANCE, loopFactory);
     this.grpcPort = grpcPort;
     this.grpcLimit = grpcLimit;
     this.scheduler = scheduler;
     pollIntervalNanos = intervalNanos;
+    this.isBatching = isBatching;
     forEach(loop -> usages.add(new LoopUsage((ScheduledEventLoop) loop, new AtomicInteger())));
     listLoops().forEach(loop -> loop.startLoop(taskGroup));
   }
@@ -72,6 +79,14 @@ final class ApiEventLoops extends MultithreadEventLoopGroup {
   void setSchedule(int maxRunningCount, long newPollIntervalNanos) {
     taskGroup.setMaxRunningCount(Math.min(maxRunningCount, usages.size()));
     pollIntervalNanos.set(newPollIntervalNanos);
+  }
+
+  /**
+   * With few open requests, no input waits for a poll. Such clients often send a request only after
+   * the previous answer, so the wait would save no wake-up.
+   */
+  void setOpenRequestCount(long requestCount) {
+    isBatching.set(requestCount >= MIN_BATCHED_REQUEST_COUNT);
   }
 
   List<ScheduledEventLoop> listLoops() {

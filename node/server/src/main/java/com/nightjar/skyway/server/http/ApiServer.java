@@ -167,6 +167,7 @@ public final class ApiServer implements AutoCloseable {
           long inputDelayMicros = inputBacklog.takeDelayMicros();
           long delayMicros =
               Math.max(probe.measureDelayMicros(), isShedding ? inputDelayMicros : 0);
+          eventLoops.setOpenRequestCount(services.openRequests().countRequests());
           eventLoops.setSchedule(
               isShedding ? eventLoops.executorCount() : usualMaxRunningCount,
               TimeUnit.MICROSECONDS.toNanos(

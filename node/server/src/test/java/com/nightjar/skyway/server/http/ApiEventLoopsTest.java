@@ -59,14 +59,7 @@ final class ApiEventLoopsTest {
   @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void servesConnectionsWhileBusyOrIdleAndStopsWhileBusy() throws Exception {
     ApiEventLoops loops = new ApiEventLoops(LOOP_COUNT, 0, scheduler);
-    Channel server =
-        new ServerBootstrap()
-            .group(loops)
-            .channel(EpollServerSocketChannel.class)
-            .childHandler(new EchoHandler())
-            .bind(InetAddress.getLoopbackAddress(), 0)
-            .sync()
-            .channel();
+    Channel server = startEchoServer(loops);
     List<Socket> sockets = new ArrayList<>();
     for (int index = 0; index < LOOP_COUNT; index++) {
       sockets.add(
@@ -89,6 +82,23 @@ final class ApiEventLoopsTest {
     for (Socket socket : sockets) {
       assertThat(socket.getInputStream().read()).isEqualTo(-1);
       socket.close();
+    }
+  }
+
+  /** With a poll in each interval, the exchanges would take 750 s. */
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void readsASequentialClientsRequestsAtOnce() throws Exception {
+    ApiEventLoops loops = new ApiEventLoops(1, 0, scheduler);
+    loops.setSchedule(1, TimeUnit.SECONDS.toNanos(1));
+    loops.setOpenRequestCount(1);
+    try (Socket socket = new Socket()) {
+      socket.connect(startEchoServer(loops).localAddress());
+      for (int count = 0; count < 1_000; count++) {
+        exchangeByte(List.of(socket), count & 0xff);
+      }
+    } finally {
+      loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
     }
   }
 
@@ -196,6 +206,16 @@ final class ApiEventLoopsTest {
     channel.writeInbound(Unpooled.buffer(8).writeInt(0));
     assertThat(meter.takeDelayMicros()).isZero();
     channel.finishAndReleaseAll();
+  }
+
+  private static Channel startEchoServer(ApiEventLoops loops) throws InterruptedException {
+    return new ServerBootstrap()
+        .group(loops)
+        .channel(EpollServerSocketChannel.class)
+        .childHandler(new EchoHandler())
+        .bind(InetAddress.getLoopbackAddress(), 0)
+        .sync()
+        .channel();
   }
 
   /** An accepted connection gets the server's SETTINGS frame. */

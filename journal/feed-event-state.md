@@ -38,5 +38,5 @@ That scan omits archived plans, which ended before any position at which a feed 
 
 ## Sweep
 
-[The patch](feed-sweep.patch) adds a system test that resumes feeds through HTTP, gRPC, Java and Python, and compares them with a model. It passed once, with one seed, in 270 s on three shared cores.
-An earlier run failed because a Python client with one endpoint could not reopen its feed (`ReadTimeout`). That is unexplained, and the test then got three endpoints, so it is not in the test suite yet.
+`test_feed_resumption.py` files seeded flights, amendments, closures and withdrawals across an archive, a layout change and a shard's outage. It resumes feeds through HTTP, gRPC, Java and Python, and compares them with a model.
+CI runs one seed, and resumes after every fifth event; `FEED_SEED` and `FEED_EVENTS_PER_CONNECTION` select others. Its one unexplained failure was [a bug](bug-early-feed-reads-stubs-of-failed-shard.md).

@@ -155,7 +155,8 @@ final class FeedPage {
             RemovedPlans.readStubs(
                 replica,
                 context,
-                targetIds.stream().filter(id -> !ownerByTarget.containsKey(id)).toList()))
+                targetIds.stream().filter(id -> !ownerByTarget.containsKey(id)).toList(),
+                bound))
         .thenAccept(stubs -> stubs.values().forEach(stub -> addTarget.accept(stub.decided())))
         .thenCompose(_ ->
             Futures.visitAll(

@@ -33,6 +33,12 @@ public final class RemovedPlans {
    */
   public static CompletableFuture<Map<PlanId, PlanRecord>> readStubs(
       ReplicaCalls replica, RequestContext context, List<PlanId> ids) {
+    return readStubs(replica, context, ids, ReadBound.NONE);
+  }
+
+  /** With an unordered {@code bound}, it omits the stubs of a partition that does not answer. */
+  public static CompletableFuture<Map<PlanId, PlanRecord>> readStubs(
+      ReplicaCalls replica, RequestContext context, List<PlanId> ids, ReadBound bound) {
     Map<PlanId, PlanRecord> stubById = new ConcurrentHashMap<>();
     if (ids.isEmpty() || replica.getArchivedRange().isEmpty()) {
       return CompletableFuture.completedFuture(stubById);
@@ -42,7 +48,7 @@ public final class RemovedPlans {
             context,
             ids,
             PlanFilter.WithStubs::new,
-            ReadBound.NONE,
+            bound,
             record -> {
               if (PlanStubs.isStub(record.decided())) {
                 stubById.put(record.decided().getId(), record);

@@ -1,7 +1,7 @@
 # A salvage stopped without a lost change or archive
 
 Reports: K16
-Status: partly fixed
+Status: fixed
 
 The project's reviews recorded two inputs for which a salvage gave no result at all, so the healthy shards' plans were lost too.
 
@@ -12,10 +12,9 @@ The project's reviews recorded two inputs for which a salvage gave no result at 
 
 The option is not the default, because the file usually exists, and the stubs of its plans would be lost without it.
 
-The lost change may be an archive change, and a later one lists only the difference, so lasting closures could be removed. The kept plans therefore come from a store or backup that has applied the last archive.
+The lost change may be an archive change, and a later one lists only the difference, so lasting closures could be removed. The salvage therefore computes the kept plans again, by the archive's own rule.
+The first fix took them from a store or backup that had applied the last archive, and still stopped without one.
 
-**What remains.** If none has, the salvage still stops. That needs the same change lost from every input, and a later archive that no readable index or full backup has applied.
+**Tests.** `SalvageBackupTest`, which stopped with the old errors before, also in the row without an index; `MaintenanceChainTest` omits the archive in a quarter of its salvages.
 
-**Tests.** `SalvageBackupTest`, which stopped with the old errors before; `MaintenanceChainTest` omits the archive in a quarter of its salvages.
-
-**Cost.** One more pass over the history with `--lost-archive`.
+**Cost.** One more pass over the history with `--lost-archive`, which decodes the archived plans that survive.

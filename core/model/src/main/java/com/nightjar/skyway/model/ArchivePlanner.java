@@ -3,6 +3,7 @@ package com.nightjar.skyway.model;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -69,13 +70,8 @@ public final class ArchivePlanner {
       planCount++;
       summary = summary.addPlan(decided, plan.replaces());
     }
-    Window window = plan.findEnclosingWindow();
-    boolean isLasting = window != null && window.getEndSeconds() > cutoffSeconds;
     boolean wasKept = decided.position() <= previous.through();
-    boolean isNeeded =
-        isLasting
-            || decided.getId().isChange()
-            || plan.replaces().stream().anyMatch(keptPositionById::containsKey);
+    boolean isNeeded = isNeeded(decided.getId(), plan, cutoffSeconds, keptPositionById.keySet());
     if (isNeeded || (wasKept && releasedCount == maxEditCount)) {
       hasPostponedRelease |= !isNeeded;
       keptPositionById.put(decided.getId(), decided.position());
@@ -84,6 +80,14 @@ public final class ArchivePlanner {
       releasedCount++;
     }
     return true;
+  }
+
+  /** Returns whether an archive must keep {@code plan}, given the lower plans that it keeps. */
+  public static boolean isNeeded(PlanId id, Plan plan, long cutoffSeconds, Set<PlanId> keptIds) {
+    return (plan.findEnclosingWindow() instanceof Window window
+            && window.getEndSeconds() > cutoffSeconds)
+        || id.isChange()
+        || plan.replaces().stream().anyMatch(keptIds::contains);
   }
 
   /** Returns the number of plans above the previous range. */

@@ -210,8 +210,10 @@ final class SalvageBackupTest {
         .isLessThan(Positions.formatPosition(freezes.getLast().position()));
   }
 
-  @Test
-  void keepsLastingFreezeThatOnlyLostArchiveChangeNamed() throws Exception {
+  /** Without its index, the store does not tell which plans the archive keeps. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsLastingFreezeThatOnlyLostArchiveChangeNamed(boolean isIndexLost) throws Exception {
     cluster = ModelCluster.createCluster(Files.createDirectory(directory.resolve("one")), 1, 1, 1);
     Topology.Node node = cluster.directory.getTopology().nodes().getFirst();
     Path blocks = cluster.dataRoot.resolve(node.name()).resolve("state/store/plans.blocks");
@@ -221,6 +223,9 @@ final class SalvageBackupTest {
             CellSet.of(airspace.getCell(0, 0)));
     DecidedPlan freeze =
         cluster.submitPlan(Plan.ofConstraints("city", "fire", List.of(constraint)));
+    Plan lifted = Plan.ofConstraints("city", "flood", List.of(constraint));
+    PlanId liftedId = cluster.submitPlan(lifted).getId();
+    var _ = cluster.submitPlan(lifted.withEffects(List.of(), List.of(), List.of(liftedId)));
     cluster.writeStores(node);
     int changeOffset = (int) Files.size(blocks);
     for (String name : List.of("first", "second")) {
@@ -231,6 +236,9 @@ final class SalvageBackupTest {
     byte[] content = Files.readAllBytes(blocks);
     content[changeOffset + 3] ^= 1;
     Files.write(blocks, content);
+    if (isIndexLost) {
+      Directories.deleteTree(blocks.resolveSibling("index"));
+    }
     cluster.isArchiveLost = true;
 
     SalvageResult result = salvageCluster();
@@ -239,6 +247,7 @@ final class SalvageBackupTest {
     ModelCluster successor =
         cluster.restoreCluster(List.of(result.backup.getPath()), directory.resolve("new"), null);
     assertThat(successor.getRule().isActive(freeze.getId())).isTrue();
+    assertThat(successor.getRule().isActive(liftedId)).isFalse();
     assertThat(successor.getRule().getConfiguration().getArchive().range())
         .isEqualTo(result.backup.getBase().range());
   }

@@ -120,18 +120,13 @@ public final class Salvage {
 
   /**
    * Reports the lost changes, and returns whether an archive change follows one. That lists only
-   * the difference from the one before, so a source must then have the whole list of kept plans.
+   * the difference from the one before, so the kept plans must then be computed again.
    */
-  private boolean checkLostChanges() throws IOException {
+  private boolean checkLostChanges() {
     boolean affectsArchive = false;
     for (DecidedPlan placeholder : reconstruction.plans.listPlaceholders()) {
       long number = Configuration.Version.of(placeholder).number();
       affectsArchive |= placeholder.position() < history.getBase().removalPosition();
-      if (affectsArchive && history.listAppliedRanges().isEmpty()) {
-        throw new IOException(
-            "version %d of the configuration is lost, and a later archive that no input has applied may depend on it; supply a backup, the archive directory or another data directory"
-                .formatted(number));
-      }
       survivors.damagedFiles.add(
           "no input has version %d of the configuration, so its change must be repeated"
               .formatted(number));

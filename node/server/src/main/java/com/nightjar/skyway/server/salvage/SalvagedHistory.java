@@ -1,10 +1,12 @@
 package com.nightjar.skyway.server.salvage;
 
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.ArchivePlanner;
 import com.nightjar.skyway.model.ArchivedRange;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.Evidence;
+import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RetentionEdit;
 import com.nightjar.skyway.model.StateSummary;
@@ -93,12 +95,15 @@ final class SalvagedHistory implements History {
     long through = range.through() + 1;
     Set<Long> neededPositions = new HashSet<>(range.keptPositions());
     neededPositions.add(through);
-    listAppliedRanges().forEach(applied -> neededPositions.addAll(applied.keptPositions()));
+    Set<PlanId> keptIds = new HashSet<>();
     List<Long> keptPositions = new ArrayList<>();
     DigestCheck check = new DigestCheck(_ -> {}, base);
     visitPlans(plan -> {
       if (plan.position() <= through
-          && (plan.isAdmittedChange() || neededPositions.contains(plan.position()))) {
+          && (neededPositions.contains(plan.position())
+              || ArchivePlanner.isNeeded(
+                  plan.getId(), plan.plan().decodePlan(), range.cutoffSeconds(), keptIds))) {
+        keptIds.add(plan.getId());
         keptPositions.add(plan.position());
         check.visitPlan(plan);
       }
@@ -109,14 +114,6 @@ final class SalvagedHistory implements History {
             range,
             new ArchivedRange(through, range.cutoffSeconds(), keptPositions),
             check.getSummary());
-  }
-
-  /** Returns the last archive as sources have applied it. An incremental base has no cutoff. */
-  List<ArchivedRange> listAppliedRanges() {
-    return survivors.sources.stream()
-        .map(PlanSource::getRemovedRange)
-        .filter(range -> range.through() == base.range().through() && range.cutoffSeconds() > 0)
-        .toList();
   }
 
   /** Follows the admission of {@code edit} at {@code position}. */

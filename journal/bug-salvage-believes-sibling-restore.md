@@ -13,4 +13,10 @@ A salvage that got both clusters' backups took the drill's flight as admitted, a
 
 **Test.** `test_salvage_ignores_a_drill_that_ran_before_the_first_start`. The tester's script showed the bug.
 
-**Still open.** A drill's file without such a plan, as an incremental one from after production's start, is still believed. A backup's header could name the id of the cluster that wrote it.
+**A second fix.** A drill's file without such a plan, as an incremental one from after production's start, was still believed. So was any backup of a second `reshard` of one stopped cluster, which has no lost range at all.
+`/v1/cluster` and each backup's header now name the cluster's id and origin. Another cluster's file counts at most up to the later of the two origins, and a restore that its cluster made is not this cluster's. 0.4.0 ignores those bytes, so they need no cluster version.
+`test_salvage_ignores_a_later_backup_of_a_drill_that_started_first` failed without it, for both commands.
+
+**Still open.** The first fix alone judges a file that names no cluster, because a node or command of 0.4.0 wrote it, and the drill's part in the backup of the drill's own successor.
+The former equals, byte for byte, a backup of this cluster by a node that knew an earlier start position. The latter needs an id in each lost range of `cluster.json`, which 0.4.0 would refuse; that was not built.
+The same test expects the bug for a successor of the drill.

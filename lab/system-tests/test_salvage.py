@@ -209,3 +209,54 @@ def test_salvage_ignores_a_drill_that_ran_before_the_first_start():
         plan_ids = [plan["id"] for plan in cluster.require_answer("/v1/plans?consistency=latest")["plans"]]
         assert original_id in plan_ids
         assert drill_id not in plan_ids
+
+
+@pytest.mark.parametrize(
+    ("command", "has_drill_successor"),
+    [
+        ("restore --backup=original", False),
+        ("reshard --data-root=cluster-data", False),
+        pytest.param("restore --backup=original", True, marks=pytest.mark.known_bug("salvage-believes-sibling-restore")),
+    ],
+)
+def test_salvage_ignores_a_later_backup_of_a_drill_that_started_first(command, has_drill_successor):
+    with Cluster(region_count=1, shard_count=2) as cluster:
+        cells = cluster.group_cells_by_shard()[1][:1]
+        original_id = cluster.submit_plan(create_flight("original", get_slot_start(3600), cells=cells))["id"]
+        cluster.run_command("backup", "--output=original")
+        cluster.terminate_nodes()
+        for label in ("production", "drill"):
+            cluster.run_command(*command.split(), *cluster.list_successor_options(label))
+        cluster.use_successor("drill")
+        cluster.start_nodes()
+        cluster.run_command("backup", "--output=backups/drill")
+        cluster.terminate_nodes()
+        cluster.use_successor("production")
+        cluster.start_nodes()
+        cluster.submit_plan(create_flight("real", get_slot_start(7200), cells=cells))
+        cluster.terminate_nodes()
+        cluster.use_successor("drill")
+        cluster.start_nodes()
+        drill_id = cluster.submit_plan(create_flight("drill", get_slot_start(7200), cells=cells))["id"]
+        if has_drill_successor:
+            cluster.run_command("backup", "--output=whole-drill")
+            cluster.terminate_nodes()
+            cluster.run_command("restore", "--backup=whole-drill", *cluster.list_successor_options("second-drill"))
+            cluster.use_successor("second-drill")
+            cluster.start_nodes()
+            cluster.run_command("backup", "--output=backups/later")
+        else:
+            cluster.run_command("backup", "--since=backups/drill", "--output=backups/later")
+        cluster.terminate_nodes()
+        cluster.use_successor("production")
+        cluster.erase_disk("region0-1")
+
+        options = [f"--data-root={cluster.data_root}", "--lost=region0-1", "--backup=backups", "--output=salvaged"]
+        cluster.run_command("salvage", *options)
+        cluster.run_command("restore", "--backup=salvaged", *cluster.list_successor_options("restored"))
+        cluster.use_successor("restored")
+        cluster.start_nodes()
+
+        plan_ids = [plan["id"] for plan in cluster.require_answer("/v1/plans?consistency=latest")["plans"]]
+        assert original_id in plan_ids
+        assert drill_id not in plan_ids

@@ -640,6 +640,8 @@ class ClusterAnswer(TypedDict):
     node: str
     generation: NotRequired[int]
     session_key: NotRequired[str]
+    cluster_id: NotRequired[str]
+    origin: NotRequired[str]
     lost_ranges: NotRequired[list[ClusterAnswerLostRangesItem]]
     topology: ClusterAnswerTopology
     shard_map: ClusterAnswerShardMap

@@ -1580,6 +1580,8 @@ components:
         node: {type: string, description: The node that answers.}
         generation: {type: integer, description: Rises with each layout change.}
         session_key: {type: string, description: "Names the cluster in a session file. A successor inherits it."}
+        cluster_id: {type: string, description: A successor has another.}
+        origin: {type: string, description: The last position of the history that the cluster has inherited.}
         lost_ranges:
           type: array
           description: Restores have lost plans strictly between these positions.

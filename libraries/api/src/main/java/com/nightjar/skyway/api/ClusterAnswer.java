@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param generation rises with each layout change
  * @param sessionKey see {@link Layout#sessionKey}
  * @param lostRanges the positions that restores have lost
+ * @param clusterId null before release 0.5.0, like {@code origin}
+ * @param origin the end of the history that the cluster has inherited
  */
 public record ClusterAnswer(
     String node,
@@ -24,7 +26,9 @@ public record ClusterAnswer(
     ShardMap shardMap,
     int generation,
     @Nullable UUID sessionKey,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) List<PositionRange> lostRanges) {
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<PositionRange> lostRanges,
+    @Nullable UUID clusterId,
+    @Nullable String origin) {
 
   /**
    * The positions strictly between two others.

@@ -144,7 +144,9 @@ final class MockCluster implements AutoCloseable {
       switch (request.target()) {
         case "/v1/cluster" ->
             writeJson(
-                exchange, 200, new ClusterAnswer(node, topology, shardMap, 0, null, List.of()));
+                exchange,
+                200,
+                new ClusterAnswer(node, topology, shardMap, 0, null, List.of(), null, null));
         case "/v1/health" -> writeJson(exchange, healthStatus, Map.of());
         case "/v1/airspace" -> writeJson(exchange, 200, AirspaceJson.formatAirspace(airspace));
         case "/v1/airspace?consistency=latest" ->

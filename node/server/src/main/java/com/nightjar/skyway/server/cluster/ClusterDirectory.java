@@ -253,8 +253,8 @@ public final class ClusterDirectory {
   public Lineage getLineage() {
     UUID storedKey =
         manifest.sessionKey() != null ? manifest.sessionKey() : layouts.current().sessionKey();
-    return new Lineage(
-        Layout.resolveSessionKey(storedKey, getTopology()), getOrigin().lostRanges());
+    return new Lineage(Layout.resolveSessionKey(storedKey, getTopology()), getOrigin().lostRanges())
+        .withOwner(new Lineage.Owner(getClusterId(), getOrigin().position()));
   }
 
   public ClusterLayouts getLayouts() {

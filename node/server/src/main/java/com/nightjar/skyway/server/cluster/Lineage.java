@@ -9,6 +9,7 @@ import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.server.cluster.ClusterOrigin.LostRange;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a successor inherits with a history, so that it can tell each client of its lost plans.
@@ -17,14 +18,37 @@ import java.util.UUID;
  * @param lostRanges what earlier restores of the history lost
  * @param ambiguousRanges positions that are either lost or issued by a shard that has not answered;
  *     these are not stored
+ * @param owner null if a release before 0.5.0 has reported or stored the lineage
  */
 public record Lineage(
-    UUID sessionKey, List<LostRange> lostRanges, List<LostRange> ambiguousRanges) {
+    UUID sessionKey,
+    List<LostRange> lostRanges,
+    List<LostRange> ambiguousRanges,
+    @Nullable Owner owner) {
+  /**
+   * The cluster that has the history. A successor does not inherit this, so it separates two
+   * restores of one backup.
+   *
+   * @param originPosition that cluster alone has issued the positions above it
+   */
+  public record Owner(UUID clusterId, long originPosition) {
+    public static Owner readFrom(BinaryReader reader) {
+      return new Owner(new UUID(reader.readLong(), reader.readLong()), reader.readLong());
+    }
+
+    public void writeTo(BinaryWriter writer) {
+      writer
+          .writeLong(clusterId.getMostSignificantBits())
+          .writeLong(clusterId.getLeastSignificantBits())
+          .writeLong(originPosition);
+    }
+  }
+
   /** In a cursor, it precedes the {@link #findSalvagePosition} of the cursor's position. */
   public static final String CURSOR_SEPARATOR = "~";
 
   public Lineage(UUID sessionKey, List<LostRange> lostRanges) {
-    this(sessionKey, lostRanges, List.of());
+    this(sessionKey, lostRanges, List.of(), null);
   }
 
   public static Lineage of(ClusterAnswer cluster) {
@@ -36,7 +60,19 @@ public record Lineage(
                     Positions.parsePosition("after", range.after()),
                     Positions.parsePosition("before", range.before()),
                     range.parseKeptThrough()))
-            .toList());
+            .toList(),
+        List.of(),
+        cluster.clusterId() instanceof UUID id && cluster.origin() instanceof String origin
+            ? new Owner(id, Positions.parsePosition("origin", origin))
+            : null);
+  }
+
+  public Lineage withOwner(@Nullable Owner newOwner) {
+    return new Lineage(sessionKey, lostRanges, ambiguousRanges, newOwner);
+  }
+
+  public Lineage withAmbiguousRanges(List<LostRange> ranges) {
+    return new Lineage(sessionKey, lostRanges, ranges, owner);
   }
 
   public static Lineage readFrom(BinaryReader reader, boolean hasKeptPositions) {
@@ -109,9 +145,12 @@ public record Lineage(
                 range.before() == originPosition && startPosition > originPosition
                     ? new LostRange(range.after(), startPosition, range.keptThrough())
                     : range)
-            .toList());
+            .toList(),
+        List.of(),
+        owner);
   }
 
+  /** Omits the owner, which follows the fields that release 0.4.0 reads. */
   public void writeTo(BinaryWriter writer) {
     writer
         .writeLong(sessionKey.getMostSignificantBits())

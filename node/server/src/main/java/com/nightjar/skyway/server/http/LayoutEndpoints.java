@@ -6,6 +6,7 @@ import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.api.SuspensionJson;
 import com.nightjar.skyway.membership.Layout;
 import com.nightjar.skyway.membership.ProvisionalSuspensions;
+import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.server.admin.UsageService;
@@ -53,6 +54,7 @@ final class LayoutEndpoints {
         || !document.layoutId().equals(layout.id())
         || !document.topology().equals(layout.topology())
         || !document.lineage().equals(currentLineage)) {
+      Lineage.Owner owner = currentLineage.owner();
       ClusterAnswer answer =
           new ClusterAnswer(
               nodeName,
@@ -60,7 +62,9 @@ final class LayoutEndpoints {
               layout.shardMap(),
               layout.generation(),
               currentLineage.sessionKey(),
-              currentLineage.formatLostRanges());
+              currentLineage.formatLostRanges(),
+              owner == null ? null : owner.clusterId(),
+              owner == null ? null : Positions.formatPosition(owner.originPosition()));
       document =
           new ClusterDocument(
               layout.id(),

@@ -68,12 +68,15 @@ public final class BackupFile implements History {
       base = version == 1 ? StoreBase.NONE : StoreBase.readFrom(header);
       isIncremental = version > 1 && header.readBoolean();
       boolean hasKeptPositions = version > 3;
-      lineage =
+      Lineage storedLineage =
           version > 2
               ? header.readOptional(reader -> Lineage.readFrom(reader, hasKeptPositions))
               : null;
       hasStubChunks = header.hasRemaining() && header.readBoolean();
       loss = header.hasRemaining() ? header.readOptional(Loss::readFrom) : null;
+      Lineage.Owner owner =
+          header.hasRemaining() ? header.readOptional(Lineage.Owner::readFrom) : null;
+      lineage = storedLineage == null ? null : storedLineage.withOwner(owner);
     }
   }
 
@@ -258,8 +261,11 @@ public final class BackupFile implements History {
     chunk.writeBytes(AirspaceJson.formatAirspace(history.getAirspace().getConfig()));
     history.getBase().writeTo(chunk);
     chunk.writeBoolean(history.isIncremental());
-    chunk.writeOptional(history.findLineage(), Lineage::writeTo);
-    writeChunk(output, chunk.writeBoolean(true).writeOptional(history.findLoss(), Loss::writeTo));
+    Lineage lineage = history.findLineage();
+    chunk.writeOptional(lineage, Lineage::writeTo);
+    chunk.writeBoolean(true).writeOptional(history.findLoss(), Loss::writeTo);
+    chunk.writeOptional(lineage == null ? null : lineage.owner(), Lineage.Owner::writeTo);
+    writeChunk(output, chunk);
     RecordVisitor writeRecord =
         record -> {
           record.writeTo(chunk);

@@ -48,7 +48,7 @@ public interface History {
    * @param state null in a file of release 0.4.0, which ignores it
    */
   record Loss(UUID clusterId, long cut, @Nullable SalvageState state) {
-    /** Reads the rest of a backup's header. */
+    /** The header of release 0.4.0 ends before the state. */
     static Loss readFrom(BinaryReader reader) {
       return new Loss(
           SalvageState.readId(reader),

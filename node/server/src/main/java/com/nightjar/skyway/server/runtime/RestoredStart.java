@@ -90,15 +90,12 @@ final class RestoredStart {
     if (remainingPollCount.get() > 0
         && lateLaunchPosition > originPosition
         && getPositions().findLowestPosition() == Positions.ORIGIN) {
-      return new Lineage(
-          restoredLineage.sessionKey(),
-          restoredLineage.lostRanges(),
+      return restoredLineage.withAmbiguousRanges(
           restoredLineage.extendLoss(originPosition, lateLaunchPosition).lostRanges());
     }
     return restoredLineage.lostRanges().isEmpty() || isEveryShardKnown.getAsBoolean()
         ? lineage
-        : new Lineage(
-            restoredLineage.sessionKey(), restoredLineage.lostRanges(), lineage.lostRanges());
+        : restoredLineage.withAmbiguousRanges(lineage.lostRanges());
   }
 
   /**

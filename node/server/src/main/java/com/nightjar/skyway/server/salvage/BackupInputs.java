@@ -159,6 +159,10 @@ final class BackupInputs {
           .filter(range -> ownRanges.stream().noneMatch(range::hasSameBackup))
           .forEach(range -> forks.add(range.after()));
     }
+    // A predecessor's history ends at this cluster's origin, and this cluster's at a successor's.
+    if (findOtherOwner(file) instanceof Lineage.Owner owner) {
+      forks.add(Math.max(owner.originPosition(), cluster.getOrigin().position()));
+    }
     if (file.findLoss() instanceof History.Loss loss
         && ownRanges.stream().noneMatch(range -> isRestoredSalvage(file, scan, range))) {
       forks.add(loss.cut());
@@ -173,19 +177,32 @@ final class BackupInputs {
     return lineage.lostRanges().stream()
         .filter(range::hasSameBackup)
         .mapToLong(
-            other -> isSameRestore(other, range, scan) ? Long.MAX_VALUE : range.keptThrough())
+            other -> isSameRestore(file, other, range, scan) ? Long.MAX_VALUE : range.keptThrough())
         .max()
         .orElse(isRestoredSalvage(file, scan, range) ? range.keptThrough() : range.after());
   }
 
+  private Lineage.@Nullable Owner findOtherOwner(BackupFile file) {
+    return file.findLineage() instanceof Lineage lineage
+            && lineage.owner() instanceof Lineage.Owner owner
+            && !owner.clusterId().equals(cluster.getClusterId())
+        ? owner
+        : null;
+  }
+
   /**
-   * Two restores of one backup differ only in their ranges' end. Only the cluster's own range still
-   * grows.
+   * Unless the file's owner has made the restore, two restores of one backup differ only in their
+   * ranges' end. Only the cluster's own range still grows.
    */
-  private boolean isSameRestore(LostRange fileRange, LostRange ownRange, Scan scan) {
+  private boolean isSameRestore(
+      BackupFile file, LostRange fileRange, LostRange ownRange, Scan scan) {
     ClusterOrigin origin = cluster.getOrigin();
     if (ownRange.before() != origin.position()) {
       return origin.lostRanges().contains(fileRange);
+    }
+    if (findOtherOwner(file) instanceof Lineage.Owner owner
+        && fileRange.before() >= owner.originPosition()) {
+      return false;
     }
     return fileRange.before() >= ownRange.before()
         && !scan.hasPlanBeforeStart

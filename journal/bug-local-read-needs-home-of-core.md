@@ -17,6 +17,7 @@ That fits the recorded symptoms, but does not prove that it was their cause.
 **Fix.** The partition that found the conflict stores the members. As for [replacements](bug-feed-redacts-own-amendment.md), any copy now counts before the home is awaited.
 
 **Still 503.** If another region cast the excluding vote, no node of this region may have the core or the inactive target. The node then cannot tell whose plan it is, and `redacted` for the caller's own would be a wrong answer.
+So only a copy of the core's owners in each vote could avoid it, which would enlarge every exclusion for an answer in an outage. `test_local_read_of_an_excluded_plan_does_not_need_the_shard_that_excluded_it` expects the 503.
 
 **Test.** `test_local_read_of_an_excluded_plan_does_not_need_the_home_shard_of_its_core`.
 

@@ -12,5 +12,6 @@ A review of the journal (by a model) listed this. A node that was cut off or pau
 **Test.** `test_node_learns_a_provisional_suspension_when_it_returns` fails on 0.4.0. Its first version failed once with the fix too: by the logs, that cut was shorter than one tick of 500 ms. It now lasts 1.5 s longer.
 
 **Still open.** The node serves until its first poll returns, up to about 1 s. A node that the command cannot reach, but its peers can, still needs up to 10 s. No backup has a provisional suspension.
+A fix is possible, and was not built: a node could push each new entry to its peers, with a message of cluster version 6. `test_node_that_the_command_does_not_reach_learns_a_provisional_suspension_within_2_s` expects the bug.
 
 **Cost.** Ten more connections after each return.

@@ -1,7 +1,7 @@
 # A token from a fast clock survives its revocation
 
-Reports: known 17
-Status: fixed
+Reports: known 17, K71
+Status: partly fixed
 
 The project's earlier reviews recorded this.
 `revoke-tokens` misses a token whose issuer's clock was ahead.
@@ -16,10 +16,9 @@ A further tester showed that the first version revoked nothing while most nodes'
 **Still open.** A token that a fast clock signed offline, or at an outside issuer, becomes valid at its `iat` on each node that has not seen it since its start. For a token that no node has seen, no fix is
 possible: its bytes equal those of a token that a right clock signs at that `iat`, which must be accepted. Replicating the times of tokens that one node has seen was not built; it would not stop a thief who waits.
 
-A node with an empty disk and old key files accepts a revoked key until it has caught up (reproduced). It answers only monitoring and control calls then, and no call on plans.
-Without its peers it cannot tell that key from the administrator's, who needs those calls to recover the cluster.
+Storing those times on each node was not built either: the thief would use another node. [A node with an empty disk](bug-empty-node-accepts-revoked-key.md) has a related fault.
 
-**Test.** `ClientClockTest` and `FinalRefusalTest`. `lab/known-bugs/run.py token-of-fast-clock-survives-revocation` expects the two remaining failures.
+**Test.** `ClientClockTest` and `FinalRefusalTest`. `test_revocation_covers_an_unused_token_of_an_outside_issuer_with_a_fast_clock` expects the remaining failure.
 
 **Cost.** `skyway token` contacts the cluster, and waits some seconds if its nodes are silent or recovering. After a revocation, an issuer whose clock is over 5 s ahead must be corrected.
 

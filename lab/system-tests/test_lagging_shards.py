@@ -118,6 +118,27 @@ def test_local_read_of_an_excluded_plan_does_not_need_the_home_shard_of_its_core
             assert status == 200 and answer["conflict"]["core"] == [member_id], answer
 
 
+@pytest.mark.known_bug("local-read-needs-home-of-core")
+def test_local_read_of_an_excluded_plan_does_not_need_the_shard_that_excluded_it():
+    """Another region's node casts the vote of the lagging one, which lacks the member of the core."""
+    with Cluster(shard_count=2, is_secure=True, has_proxies=True, airspace={"default_capacity": 1}) as cluster:
+        (cell, other_cell), start = [cells[0] for cells in cluster.group_cells_by_shard()], get_slot_start(3600)
+        disconnect_lagging_node_from_its_shard(cluster)
+        member_id = cluster.submit_plan(create_flight("member", start, cells=[other_cell]), node="region1-0")["id"]
+        plan = create_flight("flight", start - 120, cells=[cell])
+        plan["reservations"] += create_flight("flight", start, cells=[other_cell])["reservations"]
+        flight = cluster.submit_plan(plan, "excluded", node="region1-0")
+        wait_until(lambda: cluster.send_request(f"/v1/plans/{flight['id']}").status == 200, 60, "it is decided")
+        region = ["region0-0", LAGGING_NODE]
+        cluster.block_links(region, set(cluster.names) - set(region))
+
+        def read_plan(plan_id):
+            return cluster.send_request(f"/v1/plans/{plan_id}?consistency=local", operator="acme")
+
+        wait_until(lambda: read_plan(member_id).status == 404, 30, "the member's lagging home answers")
+        assert read_plan(flight["id"]).status == 200
+
+
 def test_feed_reports_a_withdrawal_or_an_error_in_a_partial_partition():
     """Both nodes of region2 lose their links to the other regions' nodes of shard 1."""
     with start_warm_cluster() as (cluster, start):

@@ -27,6 +27,18 @@ def has_health_message(cluster, name, text):
     return text in str(cluster.read_health(name)[name].body)
 
 
+def recreate_machine(cluster, original_files):
+    cluster.erase_disk(NODE_A)
+    shutil.rmtree(cluster.get_node_cluster_directory(NODE_A))
+    original_files.rename(cluster.get_node_cluster_directory(NODE_A))
+
+
+def remove_start_markers(cluster, state_directory):
+    cluster_id = json.loads((cluster.cluster_directory / "cluster.json").read_text())["cluster_id"]
+    Path(f"/dev/shm/skyway-{os.geteuid()}/started-{cluster_id}-{NODE_A}").unlink(missing_ok=True)
+    shutil.rmtree(state_directory, ignore_errors=True)
+
+
 @pytest.mark.parametrize("is_new_machine", [False, True])
 def test_rebuilt_first_node_waits_while_the_added_regions_are_paused(is_new_machine, tmp_path):
     """A has only the files of `init`. A new machine also lacks the start markers, and starts two hours later."""
@@ -34,19 +46,27 @@ def test_rebuilt_first_node_waits_while_the_added_regions_are_paused(is_new_mach
         original_files = shutil.copytree(cluster.cluster_directory, cluster.directory / "original")
         cluster.start_layout_change([0, 1, 2]).wait_for_result()
         cluster.kill_nodes(NODE_A)
-        cluster.erase_disk(NODE_A)
-        shutil.rmtree(cluster.get_node_cluster_directory(NODE_A))
-        original_files.rename(cluster.get_node_cluster_directory(NODE_A))
+        recreate_machine(cluster, original_files)
         if is_new_machine:
-            cluster_id = json.loads((cluster.cluster_directory / "cluster.json").read_text())["cluster_id"]
-            Path(f"/dev/shm/skyway-{os.geteuid()}/started-{cluster_id}-{NODE_A}").unlink(missing_ok=True)
-            shutil.rmtree(tmp_path / "state", ignore_errors=True)
+            remove_start_markers(cluster, tmp_path / "state")
             cluster.clock_offset_seconds = 7200
         cluster.signal_nodes(signal.SIGSTOP, NODE_B, NODE_C)
         cluster.launch_nodes(NODE_A)
         cluster.wait_until_live(NODE_A)
         assert not cluster.poll_until_healthy(NODE_A, timeout_seconds=8)
         assert has_health_message(cluster, NODE_A, "skyway cluster bootstrap" if is_new_machine else "skyway salvage")
+
+
+@pytest.mark.known_bug("recreated-machines-start-second-history")
+def test_machines_that_are_all_recreated_within_an_hour_do_not_serve(tmp_path):
+    with Cluster(region_count=1, environment={"XDG_STATE_HOME": str(tmp_path / "state")}) as cluster:
+        original_files = shutil.copytree(cluster.cluster_directory, cluster.directory / "original")
+        cluster.submit_plan(create_flight("lost", get_slot_start(3600)))
+        cluster.kill_nodes()
+        recreate_machine(cluster, original_files)
+        remove_start_markers(cluster, tmp_path / "state")
+        cluster.launch_nodes()
+        assert not cluster.poll_until_healthy(timeout_seconds=120)
 
 
 @pytest.mark.slow
@@ -115,3 +135,25 @@ def test_cluster_that_0_3_0_forced_opens_whole_and_refuses_the_disk_that_it_lost
         cluster.launch_nodes(lost_node)
         assert poll_until(cluster.processes[lost_node].poll, 60) == 1
         assert "keep its data directory" in cluster.processes[lost_node].read_output()
+
+
+@pytest.mark.known_bug("forced-recoveries-share-an-epoch")
+def test_disk_of_the_losing_forced_recovery_of_0_3_0_is_refused():
+    """A and then B are forced without each other. The upgrade omits the step that replaces A's disk."""
+    with Cluster(launcher=get_launcher("0.3.0")) as cluster:
+        start = get_slot_start(3600)
+        cluster.submit_plan(create_flight("common", start + 600))
+        cluster.terminate_nodes()
+        for survivor, empty_node in [(NODE_A, NODE_C), (NODE_B, NODE_C)]:
+            cluster.erase_disk(empty_node)
+            cluster.launch_nodes(survivor, options=["--force-recovery"])
+            cluster.wait_until_live(survivor)
+            cluster.start_nodes(empty_node)
+            cluster.submit_plan(create_flight(survivor, start, units=4), node=survivor)
+            cluster.terminate_nodes(survivor, empty_node)
+
+        cluster.launcher = CURRENT_LAUNCHER
+        cluster.launch_nodes()
+        process = cluster.processes[NODE_A]
+        wait_until(lambda: process.poll() or cluster.poll_until_healthy(NODE_A, timeout_seconds=1), 120, "A decides")
+        assert process.poll() == 1, cluster.send_request("/v1/plans?consistency=local", node=NODE_A)

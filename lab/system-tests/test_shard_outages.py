@@ -135,6 +135,19 @@ def test_node_learns_a_provisional_suspension_when_it_returns():
             )
 
 
+@pytest.mark.known_bug("returning-node-misses-suspension")
+def test_node_that_the_command_does_not_reach_learns_a_provisional_suspension_within_2_s():
+    with Cluster() as cluster:
+        name = cluster.names[-1]
+        # A node polls its peers every 10 s, and more often only just after its start.
+        for version in range(1, 9):
+            entry = {"operator": "acme", "version": version, "suspended": version % 2 == 1}
+            for other_name in cluster.names[:-1]:
+                cluster.require_answer("/v1/suspensions", entry, node=other_name)
+            time.sleep(2)
+            assert cluster.require_answer("/v1/suspensions", node=name)["entries"] == [entry]
+
+
 def assert_shard_0_decides_after_failure_in_handover():
     with Cluster(region_count=1, shard_count=2) as cluster:
         cells, other_cells = cluster.group_cells_by_shard()

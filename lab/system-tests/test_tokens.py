@@ -46,18 +46,71 @@ def test_revocation_covers_an_unused_token_that_a_fast_clock_issued_offline():
         assert response.status == 401
 
 
+@pytest.mark.known_bug("token-of-fast-clock-survives-revocation")
+def test_revocation_covers_an_unused_token_of_an_outside_issuer_with_a_fast_clock():
+    with Cluster(region_count=1, is_secure=True) as cluster, (issuer := TokenIssuer(cluster)).serve_keys() as entry:
+        cluster.run_command("config", "token-issuers", cluster.write_json([entry | {"ca_file": "cluster/ca.crt"}]))
+        issue_time = int(time.time()) + 20
+        cluster.tokens["acme"] = issuer.issue_token("acme", "plans", iat=issue_time)
+        cluster.run_command("operator", "revoke-tokens", "acme")
+        require(time.time() < issue_time - 2, "the revocation ended less than 2 s before the token's iat")
+        time.sleep(issue_time + 1 - time.time())
+        response = cluster.send_request("/v1/state", operator="acme")
+        require(response.status in (200, 401), f"the read got {response}")
+        assert response.status == 401
+
+
+def revoke_keys(cluster):
+    """The nodes' files and the cluster's tokens keep the revoked key."""
+    cluster.start_launcher(
+        "config", "token-keys", "--revoke-earlier", "--no-session", "--cluster=cluster"
+    ).wait_for_result(check=False)
+    for name in cluster.names:
+        wait_until(lambda n=name: cluster.send_request("/v1/status", node=n).status == 401, 30, "the key is revoked")
+
+
+def launch_with_empty_disk(cluster, node):
+    cluster.erase_disk(node)
+    cluster.launch_nodes(node)
+    wait_until(lambda: cluster.send_request("/v1/status", node=node).status, 60, f"{node} answers", 0.5)
+
+
+def test_recovering_node_asks_its_peers_before_it_accepts_a_control_call():
+    """The node reaches the other nodes' APIs, but cannot catch up."""
+    with Cluster(is_secure=True, has_proxies=True) as cluster:
+        node = cluster.names[0]
+        revoke_keys(cluster)
+        cluster.kill_nodes(node)
+        cluster.isolate_node(node)
+        launch_with_empty_disk(cluster, node)
+        # A peer has 2 s to answer, which the first TLS connection may exceed on a loaded machine.
+        wait_until(
+            lambda: str(cluster.require_answer("/v1/cluster/status")).count("HTTP 401") == 2, 60, "the peers answer", 1
+        )
+        incarnation = cluster.require_answer("/v1/recovery")["incarnation"]
+        for path, body in [
+            ("/v1/suspensions", {"operator": "acme", "version": 1, "suspended": True}),
+            ("/v1/recovery", {"current_disk": incarnation}),
+            ("/v1/cluster/layout", {}),
+        ]:
+            assert cluster.send_request(path, body).status == 401, path
+
+
+@pytest.mark.known_bug("empty-node-accepts-revoked-key")
+def test_isolated_empty_node_refuses_a_revoked_key():
+    with Cluster(is_secure=True) as cluster:
+        revoke_keys(cluster)
+        cluster.kill_nodes()
+        launch_with_empty_disk(cluster, cluster.names[0])
+        assert cluster.send_request("/v1/status").status != 200
+
+
 def test_empty_node_with_old_key_files_shows_no_plans_to_a_revoked_key():
     """Until it has caught up, the node cannot tell that key from the administrator's."""
     with Cluster(is_secure=True) as cluster:
-        node = cluster.names[0]
-        cluster.start_launcher(
-            "config", "token-keys", "--revoke-earlier", "--no-session", "--cluster=cluster"
-        ).wait_for_result(check=False)
-        require(cluster.send_request("/v1/status").status == 401, "the key is not revoked")
+        revoke_keys(cluster)
         cluster.kill_nodes()
-        cluster.erase_disk(node)
-        cluster.launch_nodes(node)
-        wait_until(lambda: cluster.send_request("/v1/status").status, 60, f"{node} answers", 0.5)
+        launch_with_empty_disk(cluster, cluster.names[0])
         assert cluster.send_request("/v1/plans?consistency=local").status == 503
         cluster.start_nodes(*cluster.names[1:])
         cluster.wait_until_healthy()

@@ -4,6 +4,8 @@ import json
 import random
 import time
 
+import pytest
+
 from cluster_harness import (
     CELL,
     CURRENT_LAUNCHER,
@@ -41,7 +43,13 @@ def upgrade_nodes(cluster):
     cluster.start_nodes()
 
 
-def test_flight_keeps_its_id_after_0_2_0_lowered_the_default_noise():
+needs_upgrade_step = pytest.mark.parametrize(
+    "follows_step", [True, pytest.param(False, marks=pytest.mark.known_bug("data-of-0-2-0-needs-upgrade-steps"))]
+)
+
+
+@needs_upgrade_step
+def test_flight_keeps_its_id_after_0_2_0_lowered_the_default_noise(follows_step):
     with Cluster(launcher=get_launcher("0.2.0")) as cluster:
         flight = create_flight("flight", cluster.get_time() + 3600)
         first_id = cluster.submit_plan(flight)["id"]
@@ -52,31 +60,34 @@ def test_flight_keeps_its_id_after_0_2_0_lowered_the_default_noise():
         cluster.use_successor("successor")
         cluster.start_nodes()
         upgrade_nodes(cluster)
-        cluster.terminate_nodes()
-        origin = json.loads((cluster.cluster_directory / "cluster.json").read_text())["origin"]
-        earlier_defaults = [{"noise_db": 70, "through": origin["position"]}]
-        airspace = cluster.write_json({"default_noise_db": 65, "earlier_noise_defaults": earlier_defaults})
-        options = [f"--data-root={cluster.data_root}", f"--airspace={airspace}"]
-        cluster.run_command("reconfigure", "airspace", *options, *cluster.list_successor_options("upgraded"))
-        cluster.use_successor("upgraded")
-        cluster.start_nodes()
+        if follows_step:
+            cluster.terminate_nodes()
+            origin = json.loads((cluster.cluster_directory / "cluster.json").read_text())["origin"]
+            earlier_defaults = [{"noise_db": 70, "through": origin["position"]}]
+            airspace = cluster.write_json({"default_noise_db": 65, "earlier_noise_defaults": earlier_defaults})
+            options = [f"--data-root={cluster.data_root}", f"--airspace={airspace}"]
+            cluster.run_command("reconfigure", "airspace", *options, *cluster.list_successor_options("upgraded"))
+            cluster.use_successor("upgraded")
+            cluster.start_nodes()
         assert cluster.submit_plan(flight | {"noise_db": 70}, None)["id"] == first_id
 
 
-def test_plan_that_0_2_0_archived_gets_its_verdict():
+@needs_upgrade_step
+def test_plan_that_0_2_0_archived_gets_its_verdict(follows_step):
     with Cluster(launcher=get_launcher("0.2.0"), clock_offset_seconds=-3 * DAY_SECONDS) as cluster:
         flight = create_flight("flight", cluster.get_time() + 600)
         flight_id = cluster.submit_plan(flight)["id"]
         advance_clocks(cluster, 3 * DAY_SECONDS)
         cluster.run_command("archive", "--older-than-days=1", f"--directory={cluster.directory / 'archive'}")
         upgrade_nodes(cluster)
-        assert cluster.send_request("/v1/plans", flight).status == 410
-        cluster.run_command("backup", "--output=backup")
-        cluster.terminate_nodes()
-        sources = ["--backup=archive", "--backup=backup"]
-        cluster.run_command("restore", *sources, *cluster.list_successor_options("restored"))
-        cluster.use_successor("restored")
-        cluster.start_nodes()
+        if follows_step:
+            assert cluster.send_request("/v1/plans", flight).status == 410
+            cluster.run_command("backup", "--output=backup")
+            cluster.terminate_nodes()
+            sources = ["--backup=archive", "--backup=backup"]
+            cluster.run_command("restore", *sources, *cluster.list_successor_options("restored"))
+            cluster.use_successor("restored")
+            cluster.start_nodes()
         status, answer = cluster.send_request("/v1/plans", flight)
         assert (status, answer.get("id")) == (200, flight_id), answer
 

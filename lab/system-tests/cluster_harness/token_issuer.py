@@ -51,9 +51,9 @@ class TokenIssuer:
         with run_http_server(KeyHandler, tls_context) as url:
             yield {"issuer": ISSUER, "audience": AUDIENCE, "jwks_url": f"{url}/keys"}
 
-    def issue_token(self, operator: str, scope: str) -> str:
+    def issue_token(self, operator: str, scope: str, **other_claims: object) -> str:
         header = {"alg": "RS256", "kid": KEY_ID}
         claims = {"iss": ISSUER, "aud": AUDIENCE, "sub": operator, "scope": scope, "exp": int(time.time()) + 86400}
-        message = ".".join(encode_base64url(json.dumps(part).encode()) for part in (header, claims))
+        message = ".".join(encode_base64url(json.dumps(part).encode()) for part in (header, claims | other_claims))
         signature = run_openssl("dgst", "-sha256", "-sign", self.key_path, content=message.encode())
         return f"{message}.{encode_base64url(signature)}"

@@ -216,7 +216,9 @@ def test_salvage_ignores_a_drill_that_ran_before_the_first_start():
     [
         ("restore --backup=original", False),
         ("reshard --data-root=cluster-data", False),
-        pytest.param("restore --backup=original", True, marks=pytest.mark.known_bug("salvage-believes-sibling-restore")),
+        pytest.param(
+            "restore --backup=original", True, marks=pytest.mark.known_bug("salvage-believes-sibling-restore")
+        ),
     ],
 )
 def test_salvage_ignores_a_later_backup_of_a_drill_that_started_first(command, has_drill_successor):

@@ -139,21 +139,23 @@ def test_cluster_that_0_3_0_forced_opens_whole_and_refuses_the_disk_that_it_lost
 
 @pytest.mark.known_bug("forced-recoveries-share-an-epoch")
 def test_disk_of_the_losing_forced_recovery_of_0_3_0_is_refused():
-    """A and then B are forced without each other. The upgrade omits the step that replaces A's disk."""
+    """A and then B are forced without each other. A and C return with their disks of the first recovery."""
     with Cluster(launcher=get_launcher("0.3.0")) as cluster:
         start = get_slot_start(3600)
         cluster.submit_plan(create_flight("common", start + 600))
         cluster.terminate_nodes()
-        for survivor, empty_node in [(NODE_A, NODE_C), (NODE_B, NODE_C)]:
-            cluster.erase_disk(empty_node)
+        cluster.erase_disk(NODE_C)
+        for survivor in (NODE_A, NODE_B):
             cluster.launch_nodes(survivor, options=["--force-recovery"])
             cluster.wait_until_live(survivor)
-            cluster.start_nodes(empty_node)
+            cluster.start_nodes(NODE_C)
             cluster.submit_plan(create_flight(survivor, start, units=4), node=survivor)
-            cluster.terminate_nodes(survivor, empty_node)
+            cluster.terminate_nodes(survivor, NODE_C)
+            cluster.get_data_directory(NODE_C).rename(cluster.directory / f"copy-of-{survivor}")
 
+        (cluster.directory / f"copy-of-{NODE_A}").rename(cluster.get_data_directory(NODE_C))
         cluster.launcher = CURRENT_LAUNCHER
         cluster.launch_nodes()
         process = cluster.processes[NODE_A]
         wait_until(lambda: process.poll() or cluster.poll_until_healthy(NODE_A, timeout_seconds=1), 120, "A decides")
-        assert process.poll() == 1, cluster.send_request("/v1/plans?consistency=local", node=NODE_A)
+        assert process.poll() == 1

@@ -93,7 +93,7 @@ def test_recovering_node_asks_its_peers_before_it_accepts_a_control_call():
             ("/v1/recovery", {"current_disk": incarnation}),
             ("/v1/cluster/layout", {}),
         ]:
-            assert cluster.send_request(path, body).status == 401, path
+            assert cluster.send_request(path, body, operator="authority").status == 401, path
 
 
 @pytest.mark.known_bug("empty-node-accepts-revoked-key")

@@ -2,6 +2,8 @@ package com.nightjar.skyway.server.admin;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.nightjar.skyway.api.ResponseJson;
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.replica.NodeStatus;
 import com.nightjar.skyway.replica.ReplicaService;
@@ -51,6 +53,7 @@ public final class StatusService implements AutoCloseable {
   private final PlanService plans;
   private final SubmissionMetrics submissions;
   private final Executor workers;
+  private final Object openingLock = new Object();
 
   /** Created at the first collection, because it has threads that most nodes never need. */
   private @Nullable ReloadableValue<HttpClient> client;
@@ -103,6 +106,52 @@ public final class StatusService implements AutoCloseable {
     return collection.copy();
   }
 
+  /**
+   * A node that does not serve may lack a revocation, so it shows the caller's verified header to
+   * its peers. The result fails if one refuses the token. Silent peers refuse nothing, because the
+   * administrator must be able to recover a cluster without a majority.
+   */
+  public CompletableFuture<?> confirmToken(@Nullable String authorization) {
+    if (config.security() == null || replica.getStatus().isServing()) {
+      return CompletableFuture.allOf();
+    }
+    return CompletableFuture.supplyAsync(this::openClient, workers)
+        .thenCompose(httpClient -> {
+          CompletableFuture<Boolean> decision = new CompletableFuture<>();
+          CompletableFuture<?>[] reports =
+              listNodes().stream()
+                  .filter(node -> !node.equals(config.getNode()))
+                  .map(node ->
+                      requestReport(httpClient, node, authorization)
+                          .thenAccept(report -> judgeToken(report, decision)))
+                  .toArray(CompletableFuture<?>[]::new);
+          return CompletableFuture.anyOf(decision, CompletableFuture.allOf(reports))
+              .thenCompose(
+                  _ -> decision.isDone() ? decision : CompletableFuture.completedFuture(true));
+        });
+  }
+
+  private static void judgeToken(NodeReport report, CompletableFuture<Boolean> decision) {
+    if (report.error() instanceof String error
+        && error.startsWith(formatHttpStatus(ErrorCode.UNAUTHENTICATED.getHttpStatus()))) {
+      decision.completeExceptionally(
+          new RequestException(
+                  ErrorCode.UNAUTHENTICATED,
+                  "node %s refuses the token with %s".formatted(report.name(), error))
+              .toStateIndependent());
+    } else if (report.status() instanceof JsonNode status && status.path("serving").asBoolean()) {
+      decision.complete(true);
+    }
+  }
+
+  private List<Topology.Node> listNodes() {
+    return config.layouts().getServingLayout().topology().nodes();
+  }
+
+  private static String formatHttpStatus(int statusCode) {
+    return "HTTP %d: ".formatted(statusCode);
+  }
+
   @Override
   public synchronized void close() {
     if (client != null) {
@@ -111,10 +160,16 @@ public final class StatusService implements AutoCloseable {
   }
 
   /**
-   * Returns a client that trusts the present CA file. Only one collection runs at a time. The lock
-   * is not held during the slow creation.
+   * Returns a client that trusts the present CA file. Event loops take this object's lock, so the
+   * slow creation holds another.
    */
   private HttpClient openClient() {
+    synchronized (openingLock) {
+      return loadClient();
+    }
+  }
+
+  private HttpClient loadClient() {
     ReloadableValue<HttpClient> opened;
     synchronized (this) {
       opened = client;
@@ -156,9 +211,7 @@ public final class StatusService implements AutoCloseable {
       HttpClient httpClient, @Nullable String authorization) {
     String time = Instant.now().toString();
     List<CompletableFuture<NodeReport>> reports =
-        config.layouts().getServingLayout().topology().nodes().stream()
-            .map(node -> requestReport(httpClient, node, authorization))
-            .toList();
+        listNodes().stream().map(node -> requestReport(httpClient, node, authorization)).toList();
     return CompletableFuture.allOf(reports.toArray(CompletableFuture[]::new))
         .thenApply(
             _ -> new ClusterStatus(time, reports.stream().map(CompletableFuture::join).toList()));
@@ -210,7 +263,7 @@ public final class StatusService implements AutoCloseable {
           : new NodeReport(
               node.name(),
               null,
-              "HTTP %d: %s".formatted(response.statusCode(), body.at("/error/message").asText()));
+              formatHttpStatus(response.statusCode()) + body.at("/error/message").asText());
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }

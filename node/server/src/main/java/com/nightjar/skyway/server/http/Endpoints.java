@@ -47,6 +47,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -149,7 +150,8 @@ final class Endpoints {
       case GET_CLUSTER -> layouts.getCluster();
       case GET_LAYOUTS -> layouts.getLayouts(context.caller());
       case GET_LAYOUT_PROGRESS -> layouts.getProgress(context.caller());
-      case RUN_LAYOUT_STEP -> layouts.runStep(context.caller(), request);
+      case RUN_LAYOUT_STEP ->
+          runControlCall(request, context, copy -> layouts.runStep(context.caller(), copy));
       case GET_CLUSTER_STATUS ->
           services
               .statuses()
@@ -161,10 +163,12 @@ final class Endpoints {
       case GET_GRID -> getGrid(request, context);
       case GET_STATUS -> returnJson(ResponseJson.formatResponse(services.statuses().getStatus()));
       case GET_SUSPENSIONS -> layouts.getSuspensions(context.caller());
-      case ADD_SUSPENSION -> layouts.addSuspension(context.caller(), request);
+      case ADD_SUSPENSION ->
+          runControlCall(request, context, copy -> layouts.addSuspension(context.caller(), copy));
       case GET_RECOVERY ->
           returnJson(ResponseJson.formatResponse(services.recovery().getRecovery()));
-      case SUBMIT_STATEMENT -> submitStatement(request, context);
+      case SUBMIT_STATEMENT ->
+          runControlCall(request, context, copy -> submitStatement(copy, context));
       case GET_HEALTH -> getHealth();
       case GET_LIVENESS -> getLiveness();
       case GET_METRICS -> CompletableFuture.supplyAsync(this::scrapeMetrics, services.workers());
@@ -294,6 +298,19 @@ final class Endpoints {
         .listings()
         .listAreaHistory(context, parseArea(request), request.getPage(), requiresHeld)
         .thenApply(answer -> largeResponses.createListingResponse(context, answer));
+  }
+
+  /** Such a call takes effect without a plan, so no later check would apply a revocation. */
+  private CompletableFuture<Response> runControlCall(
+      Request request,
+      RequestContext context,
+      Function<Request, CompletableFuture<Response>> call) {
+    Request detached = request.detachBody();
+    CompletableFuture<?> confirmation =
+        services.statuses().confirmToken(request.head().getHeader(RequestHeader.AUTHORIZATION));
+    return confirmation.isDone()
+        ? confirmation.thenCompose(_ -> call.apply(detached))
+        : confirmation.thenComposeAsync(_ -> call.apply(detached), context.executor());
   }
 
   private CompletableFuture<Response> submitStatement(Request request, RequestContext context) {

@@ -118,7 +118,7 @@ def test_local_read_of_an_excluded_plan_does_not_need_the_home_shard_of_its_core
             assert status == 200 and answer["conflict"]["core"] == [member_id], answer
 
 
-@pytest.mark.known_bug("local-read-needs-home-of-core")
+@pytest.mark.known_bug("local-read-needs-home-of-core", is_race=True)
 def test_local_read_of_an_excluded_plan_does_not_need_the_shard_that_excluded_it():
     """Another region's node casts the vote of the lagging one, which lacks the member of the core."""
     with Cluster(shard_count=2, is_secure=True, has_proxies=True, airspace={"default_capacity": 1}) as cluster:

@@ -137,7 +137,7 @@ def test_cluster_that_0_3_0_forced_opens_whole_and_refuses_the_disk_that_it_lost
         assert "keep its data directory" in cluster.processes[lost_node].read_output()
 
 
-@pytest.mark.known_bug("forced-recoveries-share-an-epoch")
+@pytest.mark.known_bug("forced-recoveries-share-an-epoch", is_race=True)
 def test_disk_of_the_losing_forced_recovery_of_0_3_0_is_refused():
     """A and then B are forced without each other. A and C return with their disks of the first recovery."""
     with Cluster(launcher=get_launcher("0.3.0")) as cluster:
@@ -156,6 +156,5 @@ def test_disk_of_the_losing_forced_recovery_of_0_3_0_is_refused():
         (cluster.directory / f"copy-of-{NODE_A}").rename(cluster.get_data_directory(NODE_C))
         cluster.launcher = CURRENT_LAUNCHER
         cluster.launch_nodes()
-        process = cluster.processes[NODE_A]
-        wait_until(lambda: process.poll() or cluster.poll_until_healthy(NODE_A, timeout_seconds=1), 120, "A decides")
-        assert process.poll() == 1
+        cluster.wait_until_live(NODE_B)
+        assert poll_until(cluster.processes[NODE_A].poll, 20) == 1

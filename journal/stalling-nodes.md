@@ -3,7 +3,7 @@
 ## Problem
 
 On [unselected machines](time-table.md), hosts withhold 0.5 to 2 of a node's 4 cores, in stalls of up to 150 ms. Plans that were proposed again made up 27% of the slowest at 60,000/s, and forwarded ones 76 to 88%.
-The target was a p99 of 130 ms with two starved machines of twelve, against 217. **It is missed in simulation:** 135 to 152 for clients that follow steering, and 147 to 225 for those that do not.
+The target was a p99 of 130 ms with two starved machines of twelve, against 217. **It is missed in simulation:** 133 to 152 for clients that follow steering, and 147 to 225 for those that do not.
 
 ## Method
 
@@ -108,6 +108,19 @@ The [handoff](load-spreading.md) sent single calls to another region. Its share 
 | no bursts; only the deciding threads of Dallas and Miami stall, 70%; 20 | 236 | 235 | 192; 190 |
 
 **It helps against a backlog, and not against stalls,** which end before a detour would.
+
+## All changes, on a seed that chose no constant
+
+Seed 2, 15 s, and clients that follow steering: p99; p99.9.
+
+| | before | after |
+|---|---|---|
+| Seattle, San Francisco: 30%; 6 | 173; 258 | 147; 192 |
+| Dallas, Miami: 25%; 4 | 130; 172 | 133; 163 |
+| Denver, Chicago: 40%; 10 | 256; 371 | 136; 164 |
+| all pause 1.5%; 50 | 193; 429 | 155; 209 |
+
+**No gain was measured on processes.** Three secure regions at 4,000/s passed the outside checker while Dallas stopped for 150 ms every 4.3 s. The p99 of the seconds with a stop was 203 to 289, and the maximum 365. The old build was not run beside it.
 
 ## What stands in the way
 

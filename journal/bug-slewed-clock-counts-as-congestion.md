@@ -17,4 +17,4 @@ An independent tester (a model) slewed one node's clocks by 8.3%, chrony's defau
 
 **It was first reverted** (commit 8934a2a0), because `NarrowLinkTest.keepsCommittingAtTheRateOfTheLinks` then had a lag of 1.58 s, against its limit of 1.5, for twelve members on links of 200 kB/s. The fix was suspected, wrongly: without it, six
 starting times of that case had lags of 0.6 to 2.2 s. With [smaller reports](link-cost.md) they have 0.55 to 0.70 s, and with the fix too 0.50 to 0.67. For three members at 60 kB/s, 40 starting times had a median of 0.47 s without the fix and 0.48 with it, and two of each exceeded 5 s.
-So the fix is applied again, unchanged.
+So the fix is applied again, unchanged, and the tester's script passes with its default options.

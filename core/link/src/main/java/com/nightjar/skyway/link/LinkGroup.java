@@ -5,7 +5,7 @@ import java.util.function.BooleanSupplier;
 
 /**
  * What the links of one thread share: buffers, and the evidence of loss. The first loss on a link
- * without repair packets costs a round trip, so a loss on one link starts them on all.
+ * without repair packets costs a round trip, so a loss on one link starts a few on all.
  */
 public final class LinkGroup {
   private static final long LOSS_MEMORY_MICROS = 15_000_000;

@@ -1,5 +1,7 @@
 # As few API threads as the load needs
 
+[One pool of threads](run-to-completion.md) has since replaced these threads.
+
 ## Problem
 
 With twelve nodes on one 32-core machine, a request cost 130 µs on the API threads, against 38 µs on one node at 100,000/s. The profile was flat, and only 2% of its

@@ -1,5 +1,7 @@
 # Few wake-ups
 
+[One pool of threads](run-to-completion.md) has since replaced these threads.
+
 ## Problem
 
 Twelve nodes took 4.4 cores at 1,000 operations/s, against an estimated roofline of 1.5. A timed sleep costs about 40 µs of CPU time on these virtual machines.

@@ -46,3 +46,24 @@ A reviewer (a model) who wrote none of them read every test, checker and harness
 | `test_rolling_upgrade.py`, `releases.py`, `.ci/run`, `.ci/build-previous-version` | The earlier build is the real release. The checks of `aircraft_id` moved to an upgrade from 0.3.0. | Stricter. |
 | `RandomSalvageTest`, `SalvageInputTest`, `test_disk_faults.py`, `ConsoleMessageTest`, `PartitionHealthTest` | more cases and assertions | Stricter. |
 | all others | versions, signatures, comments, added tests, and moved or extended fixtures | Equal. |
+
+## The speed work for 0.5.0
+
+An independent reviewer (a model) read every test, checker and harness that lost lines between 4983c1d4 and ad44591a, and ran nothing. No safety check or seed was changed. The first four rows are weaker, and not repaired.
+
+| file | change | judgement |
+|---|---|---|
+| `OverloadedShardTest` | At version 6 a 429 may take 1 s instead of 10 ms. After the first 1,000 to 4,000 of 6,000 plans, 20 may exceed 10 ms. | **Weaker**, because [plans now wait for credits](shard-credits.md). Nothing requires a refusal among those later plans. Version 5 keeps the old limits, the expected failure now requires 429, and the other cases are new or equal. |
+| `LayoutScheduleTest` | One handover has 12 s to get ready and 12 s to finish, instead of 20 s in all. | **Weaker** by 4 s. The earlier code took 17.0 to 20.0 s, so any change of the frames' timing could fail it. |
+| `ApiEventLoopsTest` | The tests of `ThreadCountController` went with that class. | **Weaker:** `ApiServer` still gives the API over half of the processors only while it sheds, and no test checks that. `StepSchedulerTest` checks only that a given limit holds. |
+| `BucketsTest` | It was deleted with the purge of full runs. | **Slightly weaker:** it was the only direct test of the loads after `purgeBucket`, which remains. `LaneBoundsTest` checks the bounds against a recount. |
+| `RepeatedClosureClusterTest` | The reopening follows the lease, and no longer the closure's answer. | Changed with [the design](closure-leases.md), which lists three cases that the old rule covered. The 250 ms are unchanged. |
+| `ProgressCheckerTest` | It names the majority, instead of forcing the checker's choice with an empty disk. | Equal: the planted suspension and the expected error are unchanged. |
+| `StepSchedulerTest`, `CoreTaskTest`, `NodeStallTest`, `DebuggedNode` | They follow [the pool of threads](run-to-completion.md). | Stricter. Each old case has a successor, and the protocol must keep its deadlines beside long steps. |
+| `PollIntervalsTest`, `ThreadPrioritiesTest` | new intervals, and the store's priority | Equal: exact values that follow the product's constants. No latency limit in `FrameTimingTest` rose. |
+| `SimulatedMember`, `SimulationConfig` | Payloads are random. One seed in eight runs at version 5. | Equal or stricter. Zeros would have shrunk to deltas, and unloaded the links. |
+| `test_rolling_upgrade.py` | A second load continues the first on a slow machine. The sync's expected failure is gone. | Stricter. A load must still outlast the upgrade, and both are verified. |
+| `.ci/run` | The upgrade tests wait for the JUnit tests. | Equal assertions, on a less loaded machine. |
+| the generator | It encodes ahead of the schedule, writes its own HTTP/2 frames, and uses Reno. | Equal as a recorder. Its own delays fall, so compare two builds only with one generator. |
+| `LinkTest`, `TermExtractorTest`, `JsonInputTest`, `ZoneSyncClusterTest`, `SalvageBackupTest`, `test_upgrades.py`, `test_tokens.py` | more cases, and one expected failure that now passes | Stricter. |
+| all others | signatures, added tests, and moved fixtures | Equal. |

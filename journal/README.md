@@ -15,6 +15,10 @@ The two `recovery-model-*.patch` files are separate changes to the C++ model of 
 | | [cost-of-fixes](cost-of-fixes.md) | What did the bug fixes of 0.3.0 cost the rush? |
 | | [zone-priority](zone-priority.md) | How does a backlog stay out of local verdicts? |
 | | [thread-placement](thread-placement.md) | Why did threads wait while cores were idle, and why did runs collapse? |
+| | [run-to-completion](run-to-completion.md) | What does one pool of threads for a whole node gain? |
+| | [stalling-nodes](stalling-nodes.md) | What does a stall cost, and when does moving a plan help? |
+| | [link-cost](link-cost.md) | How far are bytes, frames and syncs from their least? |
+| | [heap-growth](heap-growth.md) | Why did young collections take over 100 ms on new machines? |
 | | [few-wakeups](few-wakeups.md) | How do partitions share threads, and regions with slack their polls? |
 | | [api-threads](api-threads.md) | How many threads should serve the API at each load? |
 | | [marking-cycles](marking-cycles.md) | Why did the collector mark an almost empty heap? |
@@ -35,6 +39,7 @@ The two `recovery-model-*.patch` files are separate changes to the C++ model of 
 | | [scaling](scaling.md) | What limits many shards on small machines? |
 | | [separate-machines](separate-machines.md) | What does the rush cost on 12 to 384 unselected machines? |
 | | [idle-polling](idle-polling.md) | Why do nodes fall behind on machines with idle cores? |
+| | [shard-credits](shard-credits.md) | How does a full shard bound the work that others send it? |
 | | [shard-map](shard-map.md) | How are zones divided between shards? |
 | | [load-spreading](load-spreading.md) | How does load follow capacity? |
 | | [measured-load](measured-load.md) | How does the shard map follow the measured load? |
@@ -44,6 +49,8 @@ The two `recovery-model-*.patch` files are separate changes to the C++ model of 
 | | [executor-cost](executor-cost.md) | Where does a plan's CPU time go? |
 | | [node-cost](node-cost.md) | What does a plan cost on each thread of a node? |
 | | [replica-path](replica-path.md) | Which work for a plan can each replica omit? |
+| | [replica-omissions](replica-omissions.md) | What can a replica omit outside the index, and how could flights avoid the national network's shard? |
+| | [lane-bounds](lane-bounds.md) | Can another index omit work for the ordinary plan? |
 | | [engine-hot-path](engine-hot-path.md) | What did fewer objects, lazy releases, slices and parallel loading gain? |
 | | [index-boxes](index-boxes.md) | What did boxes, packed counters and fewer long-lived objects gain? |
 | | [index-size](index-size.md) | Where do the index's bytes go, and what does saving them cost? |
@@ -95,6 +102,7 @@ The two `recovery-model-*.patch` files are separate changes to the C++ model of 
 | | [stored-identity](stored-identity.md) | How are foreign or missing files recognized? |
 | | [retention](retention.md) | When was a plan filed, and how are old plans archived? |
 | Interfaces | [http-api](http-api.md) | What does a request cost? |
+| | [request-path](request-path.md) | What does a request cost its receiver, and why was that not halved? |
 | | [http2-streams](http2-streams.md) | Which parts of HTTP/2 stay in the library? |
 | | [filing-pipeline](filing-pipeline.md) | What happens between a request and its proposal, and what do the other interfaces cost? |
 | | [safe-defaults](safe-defaults.md) | Which defaults leaked, and what replaces them? |

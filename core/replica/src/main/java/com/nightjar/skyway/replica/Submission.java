@@ -49,6 +49,9 @@ public record Submission(
     ReplacementRights rights,
     long until,
     long authorizedVersion) {
+  /** An {@code until} below every stamp. The origin itself would ask for a dry run. */
+  public static final long EXPIRED_POSITION = Positions.ORIGIN + 1;
+
   /** The request needs no authorization. */
   public static final long ANY_VERSION = Long.MAX_VALUE;
 

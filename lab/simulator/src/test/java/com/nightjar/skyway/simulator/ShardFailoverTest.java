@@ -2,13 +2,16 @@ package com.nightjar.skyway.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.AreaSelection;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.OccupancyEntry;
 import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.ReplacementRights;
 import com.nightjar.skyway.model.RuleEdit;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.replica.Acknowledgement;
@@ -87,6 +90,27 @@ final class ShardFailoverTest {
     assertThat(script.awaitError(exchange)).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
     assertThat(exchange.receiveMicros - exchange.sendMicros)
         .isLessThan(ScriptedCluster.SECOND_MICROS);
+  }
+
+  @Test
+  void refusesExpiredRequestThatItsShardDoesNotAnswer() {
+    crashNearestNodes(REGION_COUNT);
+    Plan plan = script.createFlight(1, remoteCell);
+    Airspace airspace = script.cluster.getAirspace().getAirspace();
+    Submission submission =
+        Submission.create(
+            plan,
+            PlanCodec.encodePlan(plan, airspace),
+            airspace,
+            Positions.ORIGIN,
+            10_000,
+            new ReplacementRights(null, true, true),
+            Submission.EXPIRED_POSITION,
+            Submission.ANY_VERSION);
+
+    var exchange = script.simulator.getHistory().sendSubmission(node, submission, _ -> {});
+
+    assertThat(script.awaitError(exchange)).isEqualTo(ErrorCode.UNAVAILABLE);
   }
 
   @Test

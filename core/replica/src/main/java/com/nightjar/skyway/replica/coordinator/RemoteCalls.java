@@ -6,6 +6,7 @@ import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.replica.IntervalTimer;
 import com.nightjar.skyway.replica.ReplicaConfig;
 import com.nightjar.skyway.replica.ResponseHandler;
+import com.nightjar.skyway.replica.Submission;
 import com.nightjar.skyway.replica.message.PartitionRequest;
 import com.nightjar.skyway.replica.message.PeerMessage;
 import com.nightjar.skyway.replica.peer.Outbox;
@@ -60,6 +61,12 @@ final class RemoteCalls {
       this.request = request;
       this.handler = handler;
       this.deadlineMicros = deadlineMicros;
+    }
+
+    /** An expired write is sent only to find a stored verdict. */
+    boolean canSavePlan() {
+      return request instanceof PartitionRequest.Write write
+          && write.until() != Submission.EXPIRED_POSITION;
     }
   }
 
@@ -154,10 +161,9 @@ final class RemoteCalls {
       }
     }
     for (Call<?> call : expiredCalls) {
-      boolean isWrite = call.request instanceof PartitionRequest.Write;
       call.handler.onError(
           new RequestException(
-              isWrite ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.UNAVAILABLE,
+              call.canSavePlan() ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.UNAVAILABLE,
               "no node of shard %d answered".formatted(call.shard)));
     }
   }
@@ -216,7 +222,7 @@ final class RemoteCalls {
     }
     callsById.remove(callId);
     // One copy's refusal says nothing of the others.
-    boolean mayBeSaved = call.openCopyCount > 0 && call.request instanceof PartitionRequest.Write;
+    boolean mayBeSaved = call.openCopyCount > 0 && call.canSavePlan();
     call.handler.onError(
         mayBeSaved
             ? new RequestException(

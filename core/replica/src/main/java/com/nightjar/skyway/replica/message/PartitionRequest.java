@@ -58,6 +58,8 @@ public sealed interface PartitionRequest<T> {
   sealed interface Write extends PartitionRequest<Acknowledgement> {
     long waitMillis();
 
+    long until();
+
     @Override
     default void writeResult(Acknowledgement result, BinaryWriter writer) {
       result.writeTo(writer);

@@ -1,6 +1,7 @@
 package com.nightjar.skyway.server.request;
 
 import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.replica.Submission;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 
@@ -12,9 +13,6 @@ public record RequestDeadline(long nanos) {
 
   /** A client may assume after a minute that a plan which it cannot find was not filed. */
   public static final Duration MAX_AGE = Duration.ofSeconds(45);
-
-  /** Lies below every stamp. The origin itself would ask for a dry run. */
-  private static final long EXPIRED_POSITION = Positions.ORIGIN + 1;
 
   /** Returns the latest deadline of a request that arrived at {@code arrivalNanos}. */
   public static RequestDeadline ofArrival(long arrivalNanos) {
@@ -40,7 +38,7 @@ public record RequestDeadline(long nanos) {
   long getLastPosition(long clockPosition, long serviceMicros, long nowNanos) {
     long remainingMicros = getRemainingMicros(nowNanos);
     if (remainingMicros <= 0) {
-      return EXPIRED_POSITION;
+      return Submission.EXPIRED_POSITION;
     }
     // The position clock runs at half speed until it no longer leads the service time.
     long leadMicros = Positions.getMicros(clockPosition) - serviceMicros;

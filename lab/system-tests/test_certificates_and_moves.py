@@ -193,6 +193,7 @@ def test_node_keeps_its_certificate_while_the_files_are_unusable() -> None:
         assert read_certificate(cluster, name, cluster.tls_context) == certificate
 
 
+@pytest.mark.needs_idle_cores
 @pytest.mark.parametrize("old_state", ["running", "paused", "killed"])
 def test_moved_node_joins_without_a_restart_of_its_peers_and_fences_its_earlier_process(old_state: str) -> None:
     with create_small_cluster(is_secure=True) as cluster, require_continuous_service(cluster):

@@ -94,6 +94,7 @@ def interrupt_finalization(cluster: Cluster, version: int) -> None:
 
 
 @pytest.mark.slow
+@pytest.mark.timeout(600 + LOAD_SECONDS)
 @pytest.mark.parametrize("kills_nodes", [False, True])
 def test_upgrade_rollback_and_finalization_fail_no_plan(kills_nodes: bool, airspace: Json) -> None:
     with Cluster(launcher=get_previous_launcher(), airspace=airspace, is_secure=True, round_trip_ms=40) as cluster:

@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,6 +62,17 @@ final class LoadRunnerTest {
   private final List<HttpServer> servers = new ArrayList<>();
   private final List<Topology.Node> nodes = new ArrayList<>();
   private final List<Request> requests = Collections.synchronizedList(new ArrayList<>());
+
+  /** On a busy machine, loading the classes of both sides outlasts an attempt's timeout. */
+  @BeforeAll
+  static void loadClasses(@TempDir Path warmUpDirectory) throws Exception {
+    LoadRunnerTest warmUp = new LoadRunnerTest();
+    warmUp.directory = warmUpDirectory;
+    warmUp.startNode("near", 200);
+    warmUp.startNode("far", 200);
+    warmUp.runWorkload(FLIGHT, 30_000);
+    warmUp.stopServers();
+  }
 
   @AfterEach
   void stopServers() {

@@ -81,3 +81,44 @@ Each row was fixed before the next appeared.
 
 **Wrong guess.** I expected to bound the backlog of any step. But tolerating one slow node needs a window of one round trip, because only then do its peers' answers arrive.
 A shard that suddenly becomes n times slower therefore gets a backlog of about n times 200 ms.
+
+## On processes
+
+`lab/shard-overload/run.py --kill-at 40 300:10,1000:15,2500:10,4000:10,9000:20,3500:10` ran 3 regions of 12 shards on an idle 32-core AMD EPYC, with 5 s of warm-up. Each national node had one core, and the other plans were `local-rush` at 1,000 operations/s.
+4983c1d4 alternated with the commit "Record the credits between shards and their bugs", which also has other speed changes. Rates are a second, and ranges are over intervals of 5 s. Percentiles, in ms, are of the plans with a verdict.
+
+| | before, 1 | after, 1 | before, 2 | after, 2 | before, 3 | after, 3 |
+|---|---|---|---|---|---|---|
+| **9,000/s, one node dead:** national verdicts | 3,956 | 5,662 | 2,739 | 5,601 | 3,925 | 3,897 |
+| their p99 | 7,798 to 24,248 | 382 to 1,028 | 14,417 to 28,573 | 374 to 696 | 12,976 to 20,447 | 598 to 950 |
+| national plans with an unknown outcome, or skipped | 1,474 | 0 | 1,745 | 0 | 1,759 | 0 |
+| p99 of the refusals: first 5 s; worst later | 1,998; 11,796 | 909; 32 | 11,468; 10,944 | 444; 55 | 3,670; 4,849 | 974; 125 |
+| local plans with a verdict | 64% | 100% | 61% | 100% | 64% | 100% |
+| their p99 | 5,079 to 15,794 | 87 to 105 | 4,145 to 19,660 | 120 to 160 | 4,685 to 14,548 | 178 to 354 |
+| requests for votes | 88,000 | 290 | 71,000 | 1,100 | 107,000 | 1,300 |
+| **5 to 10 s after the fall to 3,500/s:** national verdicts | 51% | 100% | 68% | 100% | 74% | 100% |
+| p99: national; local | 19,005; 11,010 | 216; 75 | 15,138; 10,092 | 292; 79 | 11,665; 7,143 | 350; 123 |
+| stolen cores at 9,000/s | 0.1 | 0 | 0.2 | 0 | 0 | 1.4 |
+| `verify` | timed out | passed | passed | passed | passed | passed |
+
+- **The collapse is gone.** No national node stopped serving, other than the killed one, and every refusal came within a second at the p99.
+- **The local p99 of 150 ms held in 7 of 12 intervals.** Four of the others were in the run with stolen time, which had 164 to 186 ms before the overload.
+- **That the shard decides 90% of what it can is not shown.** Its slower node used 0.92 to 0.94 of its core (0.87 to 0.89 with stolen time), but 0.88 to 0.90 at 4,000/s too, because smaller batches cost more.
+  In the simulator, where the capacity is known, the tests require 90 to 95% without a crash.
+- **A cold cluster refuses more.** In the first 10 s, with a median latency near a second, 110 to 430 local plans got 429, against 0 to 160 before.
+
+**A first series was too cold and too heavy.** It began at 2,000/s after 30 s of warm-up, killed at 9,500/s, and rose to 16,000/s. Every shard was overloaded for the first 30 s in both builds, so a low real load warms a crowded machine better than the built-in warm-up.
+In all, 3,236 to 17,130 plans had an unknown outcome with credits, against 76,509 and 88,467 (one run timed out). In the last 10 s every local plan had a verdict, at a p99 of 125 to 276 ms, against 53 to 81% at 7 to 13 s.
+In two of those runs a national node's store thread, which has a low priority, stalled on its full core.
+
+## Cost
+
+Three regions of two shards shared 5 cores of a busy machine, with the first compiler tier only. Each workload ran once on that commit and once on the one before the credits, and passed `verify`. Every plan got its verdict without a retry.
+
+| workload | p50; p99 before | after | nodes' CPU seconds in 15 s, before; after |
+|---|---|---|---|
+| `rush`, 700/s | 66; 90 | 64; 84 | 53; 50 |
+| `long-routes`, 500/s | 72; 106 | 67; 88 | 57; 51 |
+
+The differences are noise, and ordinary load was not measured at a high rate. One shard issues no grants and takes no credits; a plan costs it a few more comparisons, which were not measured.
+In the simulator, a burst of 3,000 plans from an idle sender takes about 260 ms instead of 200. The first plans of an overload wait up to 400 ms for their 429, which the share gave at once.

@@ -129,6 +129,7 @@ The share counted the dead node as one without delay, and the limits on requests
 **Open.**
 
 - A shard whose nodes become about eight times slower at once, under full load, passes 1.5 s of backlog once, and answers 503 for a moment.
+  `becomesUnavailableAfterSuddenFifteenfoldLossOfCpuTime` expects that.
 - Credits are shared among sending partitions, and not among operators.
 - A node that catches up pushes its old votes, and the other shard's node answers each from its store without a credit. That can slow only the one node of its region.
 - When all nodes of a shard fail, Java clients still fall back to their configured addresses.

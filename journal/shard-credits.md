@@ -65,7 +65,7 @@ A node that is 100 ms behind its majority is bypassed like a failed one, and fro
 | 3 × 4, all 9 | 0.6, and 2 on one node | 3,208; 0 | 6,000; 0 |
 | 12 × 4, all 36 | 3 | 2,087; 0 | 1,967; 0 |
 
-Each cell is one run. Version 5's verdicts at load 8 include those that came after the load, up to 10 s late. So the share was as good in a steady overload, and the gain is in faults, which it turned into overloads.
+Each cell is one run during the development. Version 5's verdicts at load 8 include those that came after the load, up to 10 s late. So the share was as good in a steady overload, and the gain is in faults, which it turned into overloads.
 
 ### What failed
 
@@ -104,8 +104,8 @@ A shard that suddenly becomes n times slower therefore gets a backlog of about n
 - **The collapse is gone.** No national node stopped serving, other than the killed one, and every refusal came within a second at the p99.
 - **The local p99 of 150 ms held in 7 of 12 intervals.** Four of the others were in the run with stolen time, which had 164 to 186 ms before the overload.
 - **That the shard decides 90% of what it can is not shown.** Its slower node used 0.92 to 0.94 of its core (0.87 to 0.89 with stolen time), but 0.88 to 0.90 at 4,000/s too, because smaller batches cost more.
-  In the simulator, where the capacity is known, the tests require 90 to 95% without a crash.
-- **A cold cluster refuses more.** In the first 10 s, with a median latency near a second, 110 to 430 local plans got 429, against 0 to 160 before.
+  In the simulator, where the capacity is known, the tests require 80 to 95% without a crash.
+- **A cold cluster refuses more.** In the first 10 s, with a median latency near a second, 110 to 510 local plans got 429, against 0 to 160 before.
 
 **A first series was too cold and too heavy.** It began at 2,000/s after 30 s of warm-up, killed at 9,500/s, and rose to 16,000/s. Every shard was overloaded for the first 30 s in both builds, so a low real load warms a crowded machine better than the built-in warm-up.
 In all, 3,236 to 17,130 plans had an unknown outcome with credits, against 76,509 and 88,467 (one run timed out). In the last 10 s every local plan had a verdict, at a p99 of 125 to 276 ms, against 53 to 81% at 7 to 13 s.

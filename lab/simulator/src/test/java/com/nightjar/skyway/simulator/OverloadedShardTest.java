@@ -78,6 +78,23 @@ final class OverloadedShardTest {
     assertRecovery(load);
   }
 
+  /** Expects the known issue overloaded-shard-collapses. Each error should be an early 429. */
+  @Test
+  void becomesUnavailableAfterSuddenFifteenfoldLossOfCpuTime() {
+    ShardLoad load = new ShardLoad(3, 2);
+    load.sendPlans(1_000);
+    setCostFactor(load.partNodes, 1_500);
+
+    var exchanges = load.sendPlans(3_000);
+
+    assertThat(exchanges)
+        .anyMatch(exchange ->
+            exchange.error != null && exchange.error.getCode() == ErrorCode.UNAVAILABLE);
+    setCostFactor(load.partNodes, 0);
+    load.script.loop.runFor(5 * SECOND_MICROS);
+    load.assertAllDecided(load.sendPlans(200));
+  }
+
   @ParameterizedTest
   @CsvSource({"3, 12", "7, 4"})
   void sharesCapacityAmongManySenders(int regionCount, int shardCount) {

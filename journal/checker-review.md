@@ -49,7 +49,7 @@ A reviewer (a model) who wrote none of them read every test, checker and harness
 
 ## The speed work for 0.5.0
 
-An independent reviewer (a model) read every test, checker and harness that lost lines between 4983c1d4 and ad44591a, and ran nothing. No safety check or seed was changed. The first four rows are weaker, and not repaired.
+An independent reviewer (a model) read every test, checker and harness that lost lines between 4983c1d4 and 43c5d558, and ran nothing. No safety check or seed was changed. The first four rows are weaker, and not repaired.
 
 | file | change | judgement |
 |---|---|---|
@@ -62,8 +62,8 @@ An independent reviewer (a model) read every test, checker and harness that lost
 | `StepSchedulerTest`, `CoreTaskTest`, `NodeStallTest`, `DebuggedNode` | They follow [the pool of threads](run-to-completion.md). | Stricter. Each old case has a successor, and the protocol must keep its deadlines beside long steps. |
 | `PollIntervalsTest`, `ThreadPrioritiesTest` | new intervals, and the store's priority | Equal: exact values that follow the product's constants. No latency limit in `FrameTimingTest` rose. |
 | `SimulatedMember`, `SimulationConfig` | Payloads are random. One seed in eight runs at version 5. | Equal or stricter. Zeros would have shrunk to deltas, and unloaded the links. |
-| `test_rolling_upgrade.py` | A second load continues the first on a slow machine. The sync's expected failure is gone. | Stricter. A load must still outlast the upgrade, and both are verified. |
-| `.ci/run` | The upgrade tests wait for the JUnit tests. | Equal assertions, on a less loaded machine. |
+| `test_rolling_upgrade.py` | A second load continues the first on a slow machine. The test's timeout grows by that load's length. The sync's expected failure is gone. | The upgrade may take longer, but each request keeps its timeout. A load must still outlast it, and both are verified. The sync is stricter. |
+| `.ci/run`, `test_certificates_and_moves.py`, `LoadRunnerTest` | The upgrade tests wait for the JUnit tests, the test of moved nodes starts last, and the generator's test loads its classes first. | Equal assertions and limits. Each had failed on a busy machine, and now avoids that condition. |
 | the generator | It encodes ahead of the schedule, writes its own HTTP/2 frames, and uses Reno. | Equal as a recorder. Its own delays fall, so compare two builds only with one generator. |
 | `LinkTest`, `TermExtractorTest`, `JsonInputTest`, `ZoneSyncClusterTest`, `SalvageBackupTest`, `test_upgrades.py`, `test_tokens.py` | more cases, and one expected failure that now passes | Stricter. |
 | all others | signatures, added tests, and moved fixtures | Equal. |

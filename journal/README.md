@@ -11,6 +11,7 @@ The two `recovery-model-*.patch` files are separate changes to the C++ model of 
 |---|---|---|
 | Latency and load | [rush-tuning](rush-tuning.md) | What limited twelve nodes at peak traffic? |
 | | [time-table](time-table.md) | Where does the rush's time go on twelve small machines, and what fails first? |
+| | [speed-results](speed-results.md) | What did release 0.5.0 gain on those machines, and what still stands in the way? |
 | | [commit-path](commit-path.md) | Where do the milliseconds above the floor go? |
 | | [cost-of-fixes](cost-of-fixes.md) | What did the bug fixes of 0.3.0 cost the rush? |
 | | [zone-priority](zone-priority.md) | How does a backlog stay out of local verdicts? |

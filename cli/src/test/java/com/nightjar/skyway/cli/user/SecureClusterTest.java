@@ -116,8 +116,9 @@ class SecureClusterTest {
       }
       try (GrpcTestClient grpc = new GrpcTestClient(cluster, 0, token)) {
         for (MethodDescriptor<?, ?> method : SkywayGrpc.getServiceDescriptor().getMethods()) {
-          assertThat(callWithEmptyRequest(grpc, method))
-              .as("%s: %s", entry.getKey(), method.getBareMethodName())
+          Status status = fetchStatus(grpc, method);
+          assertThat(status.getCode())
+              .as("%s: %s: %s", entry.getKey(), method.getBareMethodName(), status)
               .isEqualTo(Status.Code.UNAUTHENTICATED);
         }
       }
@@ -366,13 +367,18 @@ class SecureClusterTest {
   /** On the wire, a method of any type can be called with one request. */
   private static <Q, R> Status.Code callWithEmptyRequest(
       GrpcTestClient grpc, MethodDescriptor<Q, R> method) {
+    return fetchStatus(grpc, method).getCode();
+  }
+
+  /** Calls {@code method} with an empty request, and returns the call's status. */
+  private static <Q, R> Status fetchStatus(GrpcTestClient grpc, MethodDescriptor<Q, R> method) {
     Q request = method.parseRequest(InputStream.nullInputStream());
     Throwable failure =
         catchThrowable(() ->
             ClientCalls.blockingServerStreamingCall(
                     grpc.channel, method, CallOptions.DEFAULT, request)
                 .next());
-    return failure == null ? Status.Code.OK : Status.fromThrowable(failure).getCode();
+    return failure == null ? Status.OK : Status.fromThrowable(failure);
   }
 
   private static List<SkywayProto.FeedEvent> readFeed(

@@ -10,6 +10,6 @@ On 12 regions of 16 shards, 55% of the national flights got 429 for 5 s while on
 **Fix.** From cluster version 6 on, the nodes exchange their levels, and announce that of the majority, with the code that `DiskLimit` had. A node of 0.4.0 would take a member's level for the group's.
 So before that version a node still speaks for its group, but not until it has caught up.
 
-**Test.** `LimitScheduleTest.refusesNothingForDeferralsOfOneNode`.
+**Test.** `LimitScheduleTest.refusesNothingForDeferralsOfOneNode`, which failed before.
 
 **Cost.** None without deferrals. A shard reaches a level one message later.

@@ -12,6 +12,6 @@ The list of known bugs had a second case: once 32 MiB of plans across partitions
 
 **Open.** The dry runs cannot see attempts in flight, and urgent plans are exempt from them. So the old limits remain as a bound on memory: all plans across partitions at 64 MiB, and all plans at 128 MiB.
 
-**Tests.** `LimitScheduleTest.decidesIndependentPlanBesideManySmallPendingOnes`, and the last assertion of `refusesCrossingPlansOfEveryHomeOnceTooManyWaitInOneShard`. The tester's script shows the first case on 0.4.0.
+**Tests.** `LimitScheduleTest.decidesIndependentPlanBesideManySmallPendingOnes`, and the last assertion of `refusesCrossingPlansOfEveryHomeOnceTooManyWaitInOneShard`. Both failed before. The tester's script now gets 202 for all 56,000 flights, and verdicts for the independent plans.
 
 **Cost.** At that level, a plan across partitions takes one more call within its region, and a dry run in each partition. Below it, one read of a volatile field.

@@ -31,6 +31,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -171,7 +172,7 @@ public final class Salvage {
                 inDoubt,
                 withdrawals,
                 laterVersions.listMissingIds(),
-                repair.possiblyReplaced(),
+                listPossiblyReplaced(repair, inDoubt),
                 hasDamagedZones,
                 request.lostNodes().stream().sorted().toList(),
                 request.unreachableNodes().stream().sorted().toList(),
@@ -236,6 +237,23 @@ public final class Salvage {
         isRefiled ? Positions.formatPosition(history.admitPlan(encoded)) : null,
         replacement == null ? null : replacement.id(),
         plan);
+  }
+
+  /** The cancellation of a freeze that is filed again may be missing or in doubt too. */
+  private static Map<String, List<PlanId>> listPossiblyReplaced(
+      OverloadRepair.Result repair, List<SalvageReport.PlanInDoubt> inDoubt) {
+    Map<String, List<PlanId>> idsByOperator = new TreeMap<>();
+    repair
+        .possiblyReplaced()
+        .forEach((operator, ids) -> idsByOperator.put(operator, new ArrayList<>(ids)));
+    for (SalvageReport.PlanInDoubt entry : inDoubt) {
+      if (entry.refiledPosition() != null) {
+        idsByOperator
+            .computeIfAbsent(entry.plan().operator(), _ -> new ArrayList<>())
+            .add(entry.id());
+      }
+    }
+    return idsByOperator;
   }
 
   private SalvageReport.Partition describePartition(int partition) {

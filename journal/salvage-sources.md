@@ -69,3 +69,5 @@ and resends follow the nodes' rules. Real engines load the restored stores for t
 | A cursor among a salvage's plans was accepted after a restore of the original cluster's later backup (chains 1460 and 1877) | Its position lay below that backup's end. A suffix that names no salvage of the history now gets `history_lost`. The check had also used the plan's position as its session token, which no node issues there. |
 
 The chains 1000 to 1999 ran once, before the last three fixes: 995 passed, and the other five (those named above, 1247 and 1253) pass now. Of the disasters with logs, the first 50 from seed 1000 ran, with that one failure.
+
+With the backups' cluster ids and the recomputed kept plans, 469 new chains passed and none failed: 5000 to 5249, and the first ones from 6000, 6250 and 6500. A seed takes about 2.5 s of CPU time, and the machine had none left for the rest of 1,000.

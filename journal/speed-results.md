@@ -41,6 +41,8 @@ The killed node was healthy after 19 s. Sets 5 and 6 alternated new clusters at 
 
 So `percolation` was slower in its one pair, with more stolen time. One lossy run of 0.5.0 had a p99.9 of 1,076, which was not traced.
 
+One unverified pair of `bench features --regions 1` ran at the same time on four cores each of a busy machine. Over its 52 calls with all three interfaces, the geometric mean of 0.5.0's time over 0.4.0's was 0.97 for gRPC, 0.97 for HTTP and 0.99 for the Java client.
+
 ## Where the time goes now
 
 Set 4, beside run 7 of [the table before](time-table.md#phases). The machines' columns are the 6th, 11th and 12th node at 40,000/s.

@@ -54,7 +54,7 @@ An independent reviewer (a model) read every test, checker and harness that lost
 | file | change | judgement |
 |---|---|---|
 | `OverloadedShardTest` | At version 6 a 429 may take 1 s instead of 10 ms. After the first 1,000 to 4,000 of 6,000 plans, 20 may exceed 10 ms. | **Weaker**, because [plans now wait for credits](shard-credits.md). Nothing requires a refusal among those later plans. Version 5 keeps the old limits, the expected failure now requires 429, and the other cases are new or equal. |
-| `LayoutScheduleTest` | One handover has 12 s to get ready and 12 s to finish, instead of 20 s in all. | **Weaker** by 4 s. The earlier code took 17.0 to 20.0 s, so any change of the frames' timing could fail it. |
+| `LayoutScheduleTest` | One handover has 12 s to get ready and 12 s to finish, instead of 20 s in all. | It was weaker by 4 s, and has its 20 s again since [a fix](bug-successor-waits-for-periodic-checkpoint.md). |
 | `ApiEventLoopsTest` | The tests of `ThreadCountController` went with that class. | **Weaker:** `ApiServer` still gives the API over half of the processors only while it sheds, and no test checks that. `StepSchedulerTest` checks only that a given limit holds. |
 | `BucketsTest` | It was deleted with the purge of full runs. | **Slightly weaker:** it was the only direct test of the loads after `purgeBucket`, which remains. `LaneBoundsTest` checks the bounds against a recount. |
 | `RepeatedClosureClusterTest` | The reopening follows the lease, and no longer the closure's answer. | Changed with [the design](closure-leases.md), which lists three cases that the old rule covered. The 250 ms are unchanged. |

@@ -366,16 +366,31 @@ final class LayoutScheduleTest {
     nodes.subList(3, 5).forEach(SimulatedNode::crashNode);
     script.loop.scheduleTask(SECOND_MICROS, () -> nodes.forEach(SimulatedNode::startNode));
 
-    // The clocks' correction takes 11 s. The rest waits for random store syncs and gossip.
-    LayoutChange change = startChange(script, 5, 1);
-    script.cluster.requireProgress("the successor", 12 * SECOND_MICROS, change::isReady);
-    script.cluster.requireProgress("the handover", 12 * SECOND_MICROS, change::isFinished);
-    assertThat(script.cluster.getGeneration()).isSameAs(change.getSuccessor());
+    finishChange(script, startChange(script, 5, 1));
 
     for (SimulatedNode node : script.cluster.getNodes()) {
       assertThat(Objects.requireNonNull(node.getProcess()).getService().getServiceMicros())
           .isCloseTo(script.cluster.getUnixMicros(), within(SECOND_MICROS));
     }
+    script.checkPromises();
+  }
+
+  /** The regions' periodic checkpoints are 1 s apart, so they would take up to 7 s. */
+  @Test
+  void successorIsDurableThreeSecondsAfterItsStart() {
+    ScriptedCluster script = new ScriptedCluster(5, 1);
+    LayoutChange change = prepareChange(script, 5, 1);
+    List<SimulatedNode> nodes = change.getSuccessor().getNodes();
+    change.setDecision(LayoutChange.Decision.HAND_OVER);
+    awaitPhase(script, nodes.getFirst(), Phase.STARTED);
+
+    script.loop.runFor(3 * SECOND_MICROS);
+
+    assertThat(nodes)
+        .extracting(node ->
+            Objects.requireNonNull(node.getProcess()).getRegistry().getGenerationStatus().phase())
+        .containsOnly(Phase.ACTIVE);
+    finishChange(script, change);
     script.checkPromises();
   }
 

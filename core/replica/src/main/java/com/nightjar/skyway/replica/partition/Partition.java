@@ -68,6 +68,7 @@ public final class Partition {
   private final DigestMonitor digests;
   private final long checkpointPhaseMicros;
   private long checkpointPeriod;
+  private int passedStartBoundCount;
   private boolean isEvaluating;
   private boolean hasDeferredWork;
   private long processedEventCount;
@@ -364,8 +365,14 @@ public final class Partition {
 
   private void requestDueCheckpoint() {
     long period = (health.getClockMicros() + checkpointPhaseMicros) / CHECKPOINT_INTERVAL_MICROS;
-    if (period != checkpointPeriod) {
+    // A successor needs its predecessor's stores until it is durable through both start bounds.
+    int boundCount =
+        config.generation().hasPredecessor()
+            ? gate.getRange().countPassedStartBounds(engine.getAppendPosition())
+            : 0;
+    if (period != checkpointPeriod || boundCount > passedStartBoundCount) {
       checkpointPeriod = period;
+      passedStartBoundCount = boundCount;
       store.requestCheckpoint();
     }
   }

@@ -16,6 +16,11 @@ import org.jspecify.annotations.Nullable;
  */
 public record GenerationRange(
     long startPosition, long endPosition, @Nullable String successorId, boolean isAbandoned) {
+  /**
+   * The distance from the start to the durable position at which it becomes the group's origin. A
+   * member whose store ends below the origin gets no watermarks, so all first get time to sync.
+   */
+  public static final long ORIGIN_DELAY = Positions.createPosition(2_000_000, 0);
 
   /**
    * Returns the range of {@code generation} by the history that has led to {@code configuration}.
@@ -39,6 +44,14 @@ public record GenerationRange(
   /** Returns the range of {@code generation} by an empty history. */
   public static GenerationRange createInitial(Generation generation) {
     return findRange(generation, Configuration.INITIAL);
+  }
+
+  /**
+   * Returns how many of the start and the start plus {@link #ORIGIN_DELAY} are at most {@code
+   * position}.
+   */
+  public int countPassedStartBounds(long position) {
+    return position < startPosition ? 0 : position - ORIGIN_DELAY < startPosition ? 1 : 2;
   }
 
   /** Raises {@link RequestException} if only the successor can answer at {@code position}. */

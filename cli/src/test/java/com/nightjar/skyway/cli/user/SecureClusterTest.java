@@ -44,6 +44,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -58,6 +60,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(180)
 class SecureClusterTest {
   private static final String ORIGIN = Positions.formatPosition(Positions.ORIGIN);
+  private static final String NOT_FINAL = "so this refusal is not final";
 
   @TempDir static Path directory;
   private static OutsideIssuer issuer;
@@ -110,13 +113,22 @@ class SecureClusterTest {
       String token = entry.getValue();
       for (HttpRequest.Builder request :
           Stream.concat(createPlanRequests(plan), createClusterRequests()).toList()) {
-        assertThat(sendRequest(request, token))
-            .as("%s: %s", entry.getKey(), request.build())
+        HttpResponse<String> response =
+            fetchFinalRefusal(
+                () -> sendRequest(request, token),
+                reply -> reply.statusCode() == 503 && reply.body().contains(NOT_FINAL));
+        assertThat(response.statusCode())
+            .as("%s: %s: %s", entry.getKey(), request.build(), response.body())
             .isEqualTo(401);
       }
       try (GrpcTestClient grpc = new GrpcTestClient(cluster, 0, token)) {
         for (MethodDescriptor<?, ?> method : SkywayGrpc.getServiceDescriptor().getMethods()) {
-          Status status = fetchStatus(grpc, method);
+          Status status =
+              fetchFinalRefusal(
+                  () -> fetchStatus(grpc, method),
+                  reply ->
+                      reply.getCode() == Status.Code.UNAVAILABLE
+                          && String.valueOf(reply.getDescription()).contains(NOT_FINAL));
           assertThat(status.getCode())
               .as("%s: %s: %s", entry.getKey(), method.getBareMethodName(), status)
               .isEqualTo(Status.Code.UNAUTHENTICATED);
@@ -142,7 +154,9 @@ class SecureClusterTest {
             signer.signToken("scoped", Set.of(Scope.MONITOR), Instant.now().plusSeconds(3600)),
             issuer.signToken(createClaims("url", "scoped").claim("scope", "openid")))) {
       for (HttpRequest.Builder request : createPlanRequests(plan).toList()) {
-        assertThat(sendRequest(request, token)).as("%s", request.build()).isEqualTo(403);
+        assertThat(sendRequest(request, token).statusCode())
+            .as("%s", request.build())
+            .isEqualTo(403);
       }
       try (GrpcTestClient grpc = new GrpcTestClient(cluster, 0, token)) {
         assertThat(grpc.streamPlans(List.of(plan)).getFirst().getError().getCode())
@@ -353,15 +367,26 @@ class SecureClusterTest {
     return HttpRequest.newBuilder(cluster.getEndpoint(0).resolve(target));
   }
 
-  private static int sendRequest(HttpRequest.Builder request, String token)
+  /**
+   * Repeats {@code call} while a lagging node says that its refusal is not final. The tests with
+   * {@code TestServer} require that a current node never says so.
+   */
+  private static <T> T fetchFinalRefusal(Callable<T> call, Predicate<T> isProvisional)
+      throws Exception {
+    T reply = call.call();
+    for (int retry = 0; retry < 10 && isProvisional.test(reply); retry++) {
+      Thread.sleep(500);
+      reply = call.call();
+    }
+    return reply;
+  }
+
+  private static HttpResponse<String> sendRequest(HttpRequest.Builder request, String token)
       throws IOException, InterruptedException {
     if (token != null) {
-      request.header("Authorization", "Bearer " + token);
+      request.setHeader("Authorization", "Bearer " + token);
     }
-    HttpResponse<InputStream> response =
-        http.send(request.build(), HttpResponse.BodyHandlers.ofInputStream());
-    response.body().close();
-    return response.statusCode();
+    return http.send(request.build(), HttpResponse.BodyHandlers.ofString());
   }
 
   /** On the wire, a method of any type can be called with one request. */

@@ -17,20 +17,27 @@ import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.replica.Query;
+import com.nightjar.skyway.server.cluster.SecurityFiles;
+import com.nightjar.skyway.server.cluster.TokenKeys;
 import com.nightjar.skyway.server.grpc.v1.SkywayGrpc;
 import com.nightjar.skyway.server.grpc.v1.SkywayProto;
 import com.nightjar.skyway.server.http.TestServer;
 import com.nightjar.skyway.server.security.ApiSecurity;
 import com.nightjar.skyway.server.security.Scope;
 import com.nightjar.skyway.server.security.TokenSigner;
+import io.grpc.CallOptions;
+import io.grpc.Channel;
 import io.grpc.Grpc;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.TlsChannelCredentials;
+import io.grpc.stub.ClientCalls;
 import io.grpc.stub.MetadataUtils;
 import io.grpc.stub.StreamObserver;
+import java.io.InputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -342,6 +349,37 @@ class GrpcApiTest {
       assertThatThrownBy(results.completion::get).hasMessageContaining("UNAUTHENTICATED");
     }
     assertThat(server.getReplica().getSubmissionCount()).isZero();
+  }
+
+  @Test
+  void refusesInvalidTokensOnEveryMethod(@TempDir Path otherDirectory) throws Exception {
+    SecurityFiles otherCluster = new SecurityFiles(otherDirectory);
+    TokenKeys.generateKeys(otherCluster);
+    Set<Scope> scopes = Set.of(Scope.values());
+    String expired =
+        new TokenSigner(server.getSecurityFiles().getTokenSigningKey())
+            .signToken("acme", scopes, Instant.now().minusSeconds(600));
+    String foreign =
+        new TokenSigner(otherCluster.getTokenSigningKey())
+            .signToken("acme", scopes, Instant.now().plusSeconds(600));
+
+    for (Channel caller :
+        List.of(
+            channel,
+            createStub("nonsense").getChannel(),
+            createStub(expired).getChannel(),
+            createStub(foreign).getChannel())) {
+      for (MethodDescriptor<?, ?> method : SkywayGrpc.getServiceDescriptor().getMethods()) {
+        assertFailure(() -> sendEmptyRequest(caller, method), Status.Code.UNAUTHENTICATED, "");
+      }
+    }
+  }
+
+  /** On the wire, a method of any type can be called with one request. */
+  private static <Q, R> R sendEmptyRequest(Channel caller, MethodDescriptor<Q, R> method) {
+    Q request = method.parseRequest(InputStream.nullInputStream());
+    return ClientCalls.blockingServerStreamingCall(caller, method, CallOptions.DEFAULT, request)
+        .next();
   }
 
   @Test

@@ -103,15 +103,10 @@ class SecureHttpApiTest {
   @Test
   void requiresTokenForEveryRouteExceptHealth() throws Exception {
     for (Route route : Route.ALL) {
-      String path = route.getTemplate().replace("{id}", new PlanId(1, 2, 3).toString());
-      TestClient.Reply reply =
-          anonymous.sendRequest(
-              anonymous
-                  .createRequest(path)
-                  .method(route.getMethod(), HttpRequest.BodyPublishers.noBody()));
+      TestClient.Reply reply = sendEmptyRequest(anonymous, route);
 
       boolean isPublic = route == Route.GET_HEALTH || route == Route.GET_LIVENESS;
-      assertThat(reply.getStatus()).as(path).isEqualTo(isPublic ? 200 : 401);
+      assertThat(reply.getStatus()).as(route.getTemplate()).isEqualTo(isPublic ? 200 : 401);
       assertThat(reply.getHeader("www-authenticate")).isEqualTo(isPublic ? null : "Bearer");
     }
   }
@@ -150,6 +145,11 @@ class SecureHttpApiTest {
           .withToken(token)
           .sendPost("/v1/plans", createFlight("acme", "a", 1))
           .assertError(401, "the token");
+      for (Route route : Route.ALL) {
+        if (route != Route.GET_HEALTH && route != Route.GET_LIVENESS) {
+          sendEmptyRequest(anonymous.withToken(token), route).assertError(401, "the token");
+        }
+      }
     }
     assertThat(server.getReplica().getSubmissionCount()).isZero();
   }
@@ -321,5 +321,12 @@ class SecureHttpApiTest {
     SignedJWT token = new SignedJWT(new JWSHeader(JWSAlgorithm.RS256), claims.build());
     token.sign(new RSASSASigner(issuerKey));
     return token.serialize();
+  }
+
+  private static TestClient.Reply sendEmptyRequest(TestClient client, Route route)
+      throws Exception {
+    String path = route.getTemplate().replace("{id}", new PlanId(1, 2, 3).toString());
+    return client.sendRequest(
+        client.createRequest(path).method(route.getMethod(), HttpRequest.BodyPublishers.noBody()));
   }
 }

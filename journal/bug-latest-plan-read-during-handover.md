@@ -12,7 +12,7 @@ Its read had a position above that end, so any other query would have waited, fa
 The seed shows the first query's position. The client's wrong answer is reasoned from the code, and was not observed. It concerns `GET /v1/plans/{id}`, its explanation, and their gRPC and command forms. A session that covers the plan prevents it. Clearances do not use `StoredPlan`.
 
 **Fix.** The second query keeps the mode. That costs a second round trip for a `latest` read of a plan that is not stored.
-The seed still fails, because `QueryChecker` judges the position of the empty state, and the simulator has no `ReadService`. Making `StoredPlan` wait instead would delay reads of pending plans.
+The simulator's clients now send that second query too, and `QueryChecker` judges its answer instead of the empty state. Making `StoredPlan` wait instead would delay reads of pending plans.
 
 **Test.** `CurrentResponsesTest.keepsLatestConsistencyForPlanThatIsNotStored`. The seed replays with `bin/skyway simulate --first-seed 50018553 --seeds 1` at that commit. There is no scripted schedule yet.
 

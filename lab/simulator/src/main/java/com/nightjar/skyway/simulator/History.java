@@ -6,6 +6,8 @@ import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PlanState;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.replica.Acknowledgement;
@@ -131,13 +133,30 @@ final class History {
   <T> Exchange<Query<T>, ReadResult<T>> runQuery(
       SimulatedNode node, Query<T> query, ReadBound bound) {
     Exchange<Query<T>, ReadResult<T>> exchange =
-        new Exchange<>(query, bound.position(), cluster, _ -> {});
+        new Exchange<>(query, bound.position(), cluster, read -> completeRead(node, read, bound));
     if (bound.mode() == ReadBound.Mode.LATEST) {
       latestReads.add(exchange);
     }
     reads.add(exchange);
     sendRequest(node, service -> service.runQuery(query, bound, exchange), exchange);
     return exchange;
+  }
+
+  /**
+   * An empty {@link Query.StoredPlan} is no answer. As in the API, a {@link Query.PlanById} follows
+   * it, which then has to be the latest read in its place.
+   */
+  private void completeRead(
+      SimulatedNode node,
+      Exchange<? extends Query<?>, ? extends ReadResult<?>> read,
+      ReadBound bound) {
+    if (read.request instanceof Query.StoredPlan(PlanId id)
+        && read.result != null
+        && read.result.value() instanceof PlanState state
+        && state.decided() == null) {
+      latestReads.remove(read);
+      runQuery(node, new Query.PlanById(id), new ReadBound(read.result.through(), bound.mode()));
+    }
   }
 
   /** Returns the configuration that {@code node} knows, or the initial one if it is down. */

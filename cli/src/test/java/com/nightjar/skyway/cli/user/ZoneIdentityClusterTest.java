@@ -5,10 +5,13 @@ import static com.nightjar.skyway.cli.user.ZoneSource.listActions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.nightjar.skyway.api.ListedPlan;
+import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.api.ZoneSyncAnswer;
 import com.nightjar.skyway.cli.CommandResult;
+import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.importer.ImportOptions;
 import com.nightjar.skyway.importer.Importer;
 import com.nightjar.skyway.model.Closures;
@@ -20,6 +23,7 @@ import com.nightjar.skyway.model.Window;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -310,6 +314,76 @@ class ZoneIdentityClusterTest extends AbstractFlightClusterTest {
     source.syncZones(List.of(first));
     assertThat(source.listClosures(0, tomorrow.plusSeconds(900))).isEmpty();
     assertThat(readState()).isEqualTo("P.......");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void newActivationBesideAnInvalidZoneGetsThePermitsUnlessTheyAreRevoked(boolean isRevoked)
+      throws IOException {
+    Instant tomorrow = Instant.now().plusSeconds(86_400);
+    Map<String, Object> first = createZone("a", "", 0, 1, Map.of("end_time", tomorrow));
+    Map<String, Object> second =
+        createZone("a", "", 0, 1, Map.of("start_time", tomorrow.plusSeconds(600)));
+    source.syncZones(List.of(first));
+    source.changePermits(0, _ -> PERMITS);
+    Permits remaining = new Permits(List.of(), true);
+    AtomicBoolean isRevocationDue = new AtomicBoolean(isRevoked);
+
+    runSync(
+        List.of(first, second, ZoneSource.INVALID_ZONE),
+        _ -> {
+          if (isRevocationDue.getAndSet(false)) {
+            source.changePermits(0, _ -> remaining);
+          }
+        });
+
+    assertThat(ZoneSource.findPermits(source.listPlans(), 0, tomorrow.plusSeconds(900)))
+        .isEqualTo(isRevoked ? remaining : PERMITS);
+    assertThat(source.syncZones(List.of(first, second, ZoneSource.INVALID_ZONE)).changes())
+        .isEmpty();
+  }
+
+  /** The revocation changes only the activation in force, which then leaves the source. */
+  @ParameterizedTest
+  @ValueSource(strings = {"authority", "other reference", "rename"})
+  void endedActivationRestoresNoRevokedPermit(String removal) throws IOException {
+    submitEndedClosure("R-12 (1/2)", PERMITS, -300);
+    submitEndedClosure("R-12 (2/2)", new Permits(List.of(), true), 3600);
+    if (removal.equals("rename")) {
+      source.syncZones(parseFile("Arena::0:1"));
+    } else {
+      cancelClosure(source.listPlans().getLast(), removal);
+    }
+
+    source.syncZones(parseFile("R-12::0:1"));
+
+    assertThat(readState()).isEqualTo("B.......");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"authority", "other reference"})
+  void resendUndoesNoCancellationFromOutsideTheSource(String removal) {
+    Instant asOf = source.readSeparatingTime();
+    source.syncZones(parseFile("a::0:1 b::3:4"), asOf);
+    Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(3));
+    cancelClosure(source.listClosures(0, Instant.now()).getFirst(), removal);
+
+    ZoneSyncAnswer answer = source.syncZones(parseFile("a::0:1 b::3:4"), asOf);
+
+    assertThat(answer.defect()).contains("zones/ch/a", "changed after");
+    assertThat(readState()).isEqualTo("...x....");
+    source.syncZones(parseFile("a::0:1 b::3:4"), source.readSeparatingTime());
+    assertThat(readState()).isEqualTo("x..x....");
+  }
+
+  private void cancelClosure(ListedPlan closure, String removal) {
+    String operator = removal.equals("authority") ? "authority" : source.operator();
+    SkywayClient client = removal.equals("authority") ? authority : source.client();
+    assertThat(
+            client
+                .submitPlan(Plan.ofCancellation(operator, "reopened", List.of(closure.id())))
+                .status())
+        .isEqualTo(PlanStatus.ADMITTED);
   }
 
   @ParameterizedTest

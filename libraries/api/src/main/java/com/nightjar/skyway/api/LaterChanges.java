@@ -44,6 +44,15 @@ final class LaterChanges {
     return checkFiling(listed.reference(), Filing.of(listed.position(), listed.filedAt()));
   }
 
+  /** Returns whether the plan that has replaced {@code listed} is certainly later. */
+  boolean checkReplacement(ListedPlan listed) {
+    return checkFiling(
+        listed.reference(),
+        Filing.of(
+            Objects.requireNonNull(listed.replacedPosition()),
+            Objects.requireNonNull(listed.replacedAt())));
+  }
+
   /** Returns whether a later plan has certainly changed {@code zone}. */
   boolean checkZone(SourceZone zone, List<StoredClosure> predecessors) {
     boolean isChanged = false;

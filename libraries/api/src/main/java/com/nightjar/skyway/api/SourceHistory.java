@@ -2,9 +2,11 @@ package com.nightjar.skyway.api;
 
 import com.nightjar.skyway.model.Closures;
 import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.References;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -12,13 +14,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The unreplaced plans of one source that a sync must consider. */
+/** The plans of one source that a sync must consider. */
 final class SourceHistory {
+  private static final BinaryOperator<ListedPlan> SELECT_LAST_REPLACED =
+      BinaryOperator.maxBy(
+          Comparator.comparing(listed -> Objects.requireNonNull(listed.replacedPosition())));
+
   private final FreezeComparison comparison;
   private final String prefix;
   private final Set<String> fileReferences;
@@ -30,7 +37,8 @@ final class SourceHistory {
 
   /**
    * Those of {@link #endedClosures} whose reference has passed to another outline, or whose zone
-   * also had a closure without permits. They cause a warning, and pass on no exemption.
+   * also had a closure without permits or one that outlasted them. They cause a warning, and pass
+   * on no exemption.
    */
   private final Set<StoredClosure> uncertainClosures = new LinkedHashSet<>();
 
@@ -38,6 +46,12 @@ final class SourceHistory {
 
   /** The key is a zone's reference, or that of a cancelled plan. */
   private final Map<String, ListedPlan> lastCancellationByReference = new HashMap<>();
+
+  private final Set<PlanId> unreplacedIds = new HashSet<>();
+  private final Set<PlanId> admittedIds = new HashSet<>();
+
+  /** The closure that was replaced last. The key is its reference, or that of its zone. */
+  private final Map<String, ListedPlan> lastReplacedByReference = new HashMap<>();
 
   private final Set<String> numberedReferences = new HashSet<>();
 
@@ -47,12 +61,13 @@ final class SourceHistory {
     fileReferences = zones.stream().map(zone -> zone.reference).collect(Collectors.toSet());
   }
 
-  /** Takes the plans in position order. */
+  /** Takes the unreplaced plans in position order. */
   void addPlan(ListedPlan listed) {
     Plan plan = Objects.requireNonNull(listed.plan());
     if (!plan.reference().startsWith(prefix)) {
       return;
     }
+    unreplacedIds.add(listed.id());
     if (plan.findEnclosingWindow() == null) {
       String reference = References.removeCancellationSuffix(plan.reference());
       String zoneReference = findZone(reference);
@@ -69,6 +84,39 @@ final class SourceHistory {
     }
   }
 
+  /**
+   * Takes all admitted plans in position order, after {@link #addPlan}. A replaced closure shows
+   * the changes that no unreplaced plan of the source does, such as the authority's cancellation.
+   */
+  void addAdmittedPlan(ListedPlan listed) {
+    if (!listed.reference().startsWith(prefix)) {
+      return;
+    }
+    admittedIds.add(listed.id());
+    if (listed.replacedBy() == null || unreplacedIds.contains(listed.id())) {
+      return;
+    }
+    String zoneReference = findZone(listed.reference());
+    lastReplacedByReference.merge(listed.reference(), listed, SELECT_LAST_REPLACED);
+    lastReplacedByReference.merge(zoneReference, listed, SELECT_LAST_REPLACED);
+    String label = SourceZone.QUALIFIER.matcher(zoneReference).replaceFirst("");
+    for (StoredClosure ended : endedClosures) {
+      if (ended.getEndSeconds() <= Objects.requireNonNull(listed.replacedAt()).getEpochSecond()
+          && ended.listed.position().compareTo(listed.replacedPosition()) < 0
+          && ended.getLabel().equals(label)) {
+        uncertainClosures.add(ended);
+      }
+    }
+  }
+
+  /**
+   * Returns the last closure of {@code zone}, if a plan from outside the source has replaced it.
+   */
+  @Nullable ListedPlan findLastRemovedClosure(SourceZone zone) {
+    ListedPlan last = findByZone(lastReplacedByReference, zone);
+    return last == null || admittedIds.contains(last.replacedBy()) ? null : last;
+  }
+
   /** Returns the closures in force, and the last ones of each ended zone with permits. */
   List<StoredClosure> listClosures() {
     return Stream.concat(
@@ -83,8 +131,13 @@ final class SourceHistory {
   }
 
   @Nullable ListedPlan findLastCancellation(SourceZone zone) {
-    return lastCancellationByReference.getOrDefault(
-        zone.reference, lastCancellationByReference.get(zone.parts.getFirst().reference()));
+    return findByZone(lastCancellationByReference, zone);
+  }
+
+  private static @Nullable ListedPlan findByZone(
+      Map<String, ListedPlan> planByReference, SourceZone zone) {
+    return planByReference.getOrDefault(
+        zone.reference, planByReference.get(zone.parts.getFirst().reference()));
   }
 
   /** Returns whether only the order of the files separated the closure's zone from another. */

@@ -95,6 +95,10 @@ record ZonePart(
     return !isRemoved() && !StoredClosure.getPermits(plan).exemptOperators().isEmpty();
   }
 
+  boolean isNewWithExemptions() {
+    return hasExemptions() && streamClosures().findAny().isEmpty();
+  }
+
   Stream<StoredClosure> streamClosures() {
     return Stream.of(equal, outdated, ended).flatMap(List::stream);
   }

@@ -74,6 +74,10 @@ public final class ZoneSync {
     ListingAnswer listUnreplacedPlans(
         String operator, String referencePrefix, @Nullable String after);
 
+    /** Returns a page without content, which includes the replaced plans. */
+    ListingAnswer listAdmittedPlans(
+        String operator, String referencePrefix, @Nullable String after);
+
     PlanAnswer readPlan(PlanId id);
 
     /** Returns null if an equal plan was admitted earlier and has been replaced. */
@@ -130,6 +134,7 @@ public final class ZoneSync {
   private final long missingCount;
   private final List<ZonePart> parts = new ArrayList<>();
   private final Set<ZonePart> supersededParts = Collections.newSetFromMap(new IdentityHashMap<>());
+  private final Map<ZonePart, List<ZonePart>> siblingsByNewPart = new IdentityHashMap<>();
   private final Set<PlanId> storedIds = new HashSet<>();
   private final List<String> warnings = new ArrayList<>();
   private final Long2ObjectHashMap<Removal> removalByCell = new Long2ObjectHashMap<>();
@@ -158,12 +163,9 @@ public final class ZoneSync {
             operator, prefix, publishedZones, comparison, service.readClusterVersion());
     zoneCount = publishedZones.stream().mapToInt(zone -> zone.plans().size()).sum();
     SourceHistory history = new SourceHistory(prefix, zones, comparison);
-    String after = null;
-    do {
-      ListingAnswer page = service.listUnreplacedPlans(operator, prefix, after);
-      page.plans().forEach(history::addPlan);
-      after = page.nextAfter();
-    } while (after != null);
+    readPages(after -> service.listUnreplacedPlans(operator, prefix, after), history::addPlan);
+    readPages(
+        after -> service.listAdmittedPlans(operator, prefix, after), history::addAdmittedPlan);
     ZoneMatcher matcher = new ZoneMatcher(zones, history, comparison);
     zones.forEach(zone -> addZone(zone, matcher, history));
     Map<String, List<StoredClosure>> removedByReference = new LinkedHashMap<>();
@@ -241,6 +243,16 @@ public final class ZoneSync {
     repeatAfterLostRace(sync -> sync.submitAdditions(onSaved));
   }
 
+  private static void readPages(
+      Function<@Nullable String, ListingAnswer> readPage, Consumer<ListedPlan> onPlan) {
+    String after = null;
+    do {
+      ListingAnswer page = readPage.apply(after);
+      page.plans().forEach(onPlan);
+      after = page.nextAfter();
+    } while (after != null);
+  }
+
   /** A concurrent change of permits must not leave a zone's new area open. */
   private void repeatAfterLostRace(Consumer<ZoneSync> submitChanges) {
     for (int readCount = 1; ; readCount++) {
@@ -276,10 +288,7 @@ public final class ZoneSync {
     submitChanges(
         part -> !part.isRemoved() && !part.outdated().isEmpty(), createReplacement, onSaved);
     // A new part gets its permits once the replacements of the other parts have confirmed them.
-    submitChanges(
-        part -> part.hasExemptions() && part.streamClosures().findAny().isEmpty(),
-        createReplacement,
-        onSaved);
+    submitChanges(ZonePart::isNewWithExemptions, createReplacement, onSaved);
     submitChanges(
         ZonePart::isRemoved,
         part -> part.createChange(Action.CANCEL, ZonePart.streamIds(part.outdated())),
@@ -287,14 +296,44 @@ public final class ZoneSync {
   }
 
   private void submitAdditions(BiConsumer<Change, SubmitAnswer> onSaved) {
+    Map<ZonePart, PlanId> newIdByPart =
+        submitChanges(
+            part ->
+                !part.isRemoved()
+                    && !supersededParts.contains(part)
+                    && part.streamClosures()
+                        .noneMatch(
+                            closure -> comparison.containsFreezes(closure.plan, part.plan())),
+            part -> Objects.requireNonNullElseGet(findUnion(part), part::createAddition),
+            onSaved);
+    // As in a complete run, a new part gets its permits once a replacement has confirmed them.
+    Map<ZonePart, Change> confirmationBySibling = new IdentityHashMap<>();
+    Set<ZonePart> confirmedParts = Collections.newSetFromMap(new IdentityHashMap<>());
+    siblingsByNewPart.forEach((part, siblings) -> {
+      for (ZonePart sibling : siblings) {
+        if (findConfirmation(sibling) instanceof Change confirmation) {
+          confirmationBySibling.put(sibling, confirmation);
+          confirmedParts.add(part);
+        }
+      }
+    });
     submitChanges(
-        part ->
-            !part.isRemoved()
-                && !supersededParts.contains(part)
-                && part.streamClosures()
-                    .noneMatch(closure -> comparison.containsFreezes(closure.plan, part.plan())),
-        part -> Objects.requireNonNullElseGet(findUnion(part), part::createAddition),
+        part -> confirmationBySibling.containsKey(part) && !newIdByPart.containsKey(part),
+        part -> Objects.requireNonNull(confirmationBySibling.get(part)),
         onSaved);
+    submitChanges(
+        confirmedParts::contains,
+        part ->
+            part.createChange(
+                Action.REPLACE, Stream.of(Objects.requireNonNull(newIdByPart.get(part)))),
+        onSaved);
+  }
+
+  /** Returns a change that opens nothing, and is excluded if the part's permits have changed. */
+  private @Nullable Change findConfirmation(ZonePart part) {
+    return part.outdated().isEmpty() && !part.equal().isEmpty()
+        ? createNewerClosure(part)
+        : findUnion(part);
   }
 
   private @Nullable String findLaterChange() {
@@ -308,8 +347,10 @@ public final class ZoneSync {
     List<StoredClosure> predecessors = matcher.listPredecessors(zone);
     boolean isSuperseded =
         predecessors.isEmpty()
-            ? history.findLastCancellation(zone) instanceof ListedPlan cancellation
-                && laterChanges.checkPlan(cancellation)
+            ? (history.findLastCancellation(zone) instanceof ListedPlan cancellation
+                    && laterChanges.checkPlan(cancellation))
+                || (history.findLastRemovedClosure(zone) instanceof ListedPlan removed
+                    && laterChanges.checkReplacement(removed))
             : laterChanges.checkZone(zone, predecessors);
     List<StoredClosure> candidates =
         predecessors.isEmpty() ? matcher.listCandidates(zone) : List.of();
@@ -328,12 +369,15 @@ public final class ZoneSync {
                       .collect(Collectors.joining(" or "))));
     }
     Permits initialPermits = new Permits(List.of(), bindsEmergencies);
-    for (ZonePart part : ZonePart.createParts(zone, predecessors, initialPermits, comparison)) {
+    List<ZonePart> zoneParts = ZonePart.createParts(zone, predecessors, initialPermits, comparison);
+    for (ZonePart part : zoneParts) {
       if (!part.isRemoved()) {
         PlanValidator.validatePlan(part.plan(), service.getAirspace());
       }
       if (isSuperseded) {
         supersededParts.add(part);
+      } else if (part.isNewWithExemptions()) {
+        siblingsByNewPart.put(part, zoneParts);
       }
       addPart(part);
     }

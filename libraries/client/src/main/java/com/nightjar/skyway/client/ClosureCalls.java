@@ -154,6 +154,12 @@ final class ClosureCalls {
     }
 
     @Override
+    public ListingAnswer listAdmittedPlans(
+        String operator, String referencePrefix, @Nullable String after) {
+      return client.listAdmittedPlans(operator, referencePrefix, after);
+    }
+
+    @Override
     public PlanAnswer readPlan(PlanId id) {
       return client.readPlan(id);
     }

@@ -449,11 +449,26 @@ public final class SkywayClient implements AutoCloseable {
   /** Does the same for the references that start with {@code referencePrefix}. */
   public ListingAnswer listUnreplacedPlans(
       String operator, String referencePrefix, @Nullable String after) {
+    return listByPrefix(
+        "active=true&include=plan", Consistency.LATEST, operator, referencePrefix, after);
+  }
+
+  /** Returns a page without content, which includes the replaced plans. */
+  ListingAnswer listAdmittedPlans(String operator, String referencePrefix, @Nullable String after) {
+    return listByPrefix("status=admitted", Consistency.DEFAULT, operator, referencePrefix, after);
+  }
+
+  private ListingAnswer listByPrefix(
+      String filter,
+      Consistency consistency,
+      String operator,
+      String referencePrefix,
+      @Nullable String after) {
     ListingAnswer page =
         readJson(
             caller.createReadTarget(
-                "/v1/plans?active=true&include=plan&retained=true",
-                Consistency.LATEST,
+                "/v1/plans?retained=true&" + filter,
+                consistency,
                 "operator",
                 operator,
                 "reference_prefix",

@@ -21,6 +21,7 @@ import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.PublishedZone;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.RequestTime;
+import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.server.filing.PlanService;
 import com.nightjar.skyway.server.read.ListRequest;
 import com.nightjar.skyway.server.read.ListingService;
@@ -194,6 +195,21 @@ public final class ZoneSyncService {
         PlanValidator.requireLimit(
             "cells in the closures of its source", closedCellCount, MAX_CLOSED_CELL_COUNT);
       }
+      return page;
+    }
+
+    @Override
+    public ListingAnswer listAdmittedPlans(
+        String operator, String referencePrefix, @Nullable String after) {
+      ListingAnswer page =
+          awaitResult(
+              listings.listPlans(
+                  createContext(Consistency.DEFAULT),
+                  PageRequest.parsePage(after, PageRequest.DEFAULT_LIMIT).omitArchived(true),
+                  new ListRequest(operator, Status.ADMITTED, false, null, null, null)
+                      .withReferencePrefix(referencePrefix),
+                  /* includesPlan= */ false));
+      advanceSession(page.appliedSet().through());
       return page;
     }
 

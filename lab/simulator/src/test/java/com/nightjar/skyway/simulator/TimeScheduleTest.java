@@ -3,6 +3,7 @@ package com.nightjar.skyway.simulator;
 import static com.nightjar.skyway.simulator.ScriptedCluster.SECOND_MICROS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nightjar.skyway.model.Amendment;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
@@ -14,6 +15,7 @@ import com.nightjar.skyway.replica.Acknowledgement;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replication.OperatorStatement;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
 /** Schedules in which hours pass, or in which clocks are far from the true time. */
@@ -138,5 +140,36 @@ final class TimeScheduleTest {
     assertThat(script.awaitError(history.runQuery(node, new Query.State(), Long.MAX_VALUE)))
         .isEqualTo(ErrorCode.UNAVAILABLE);
     script.checkPromises();
+  }
+
+  /** The workers resume before the sequencer, whose last report is as old as the pause. */
+  @Test
+  void pausedNodeDoesNotTakeCurrentAmendmentForAFutureOne() {
+    Plan flight = script.createFlight(1, script.getCell(0));
+    Acknowledgement saved = script.submitPlan(node, flight);
+    List<SimulatedThread> threads = Objects.requireNonNull(node.getProcess()).listThreads();
+    threads.forEach(thread -> thread.stallFor(5 * SECOND_MICROS));
+    threads.getFirst().stallFor(5 * SECOND_MICROS + 10_000);
+    script.loop.runFor(4 * SECOND_MICROS);
+    Plan amendment =
+        script
+            .createPlan(1, flight.reservations(), List.of(saved.id()))
+            .withOptions(
+                flight
+                    .options()
+                    .withAmendment(
+                        new Amendment(
+                            script.cluster.getUnixMicros() * 1000, null, null, false, List.of())));
+
+    var exchange = script.sendPlan(node, amendment);
+    script.loop.runUntil(exchange::isAnswered, 15 * SECOND_MICROS);
+
+    if (exchange.error != null) {
+      assertThat(exchange.error.getCode())
+          .as(exchange.error.getMessage())
+          .isEqualTo(ErrorCode.UNAVAILABLE);
+    }
+    assertThat(script.awaitStatus(script.sendPlan(script.getNode(0, 1), amendment)))
+        .isEqualTo(Status.ADMITTED);
   }
 }

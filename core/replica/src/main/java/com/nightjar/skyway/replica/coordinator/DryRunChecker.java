@@ -68,7 +68,7 @@ final class DryRunChecker {
         lease.releaseBefore(
             ResponseHandlers.createHandler(
                 result -> {
-                  if (registry.getReport().replication().serviceMicros()
+                  if (registry.getReport().getServiceMicros(registry.getMonotonicMicros())
                       > result.deadline().unixMicros()) {
                     requireSavedPlan(
                         submission,

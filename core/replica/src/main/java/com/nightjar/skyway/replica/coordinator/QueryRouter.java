@@ -245,7 +245,8 @@ final class QueryRouter {
   private void validateAge(Query<?> query) {
     Window window = query.findWindow();
     if (window != null) {
-      PlanValidator.validateWindowStart(window, registry.getReport().replication().serviceMicros());
+      PlanValidator.validateWindowStart(
+          window, registry.getReport().getServiceMicros(registry.getMonotonicMicros()));
     }
   }
 

@@ -49,7 +49,9 @@ final class SubmissionChecker {
   /** Returns the rules at the current service time. */
   FilingRules createRules(Submission submission) {
     return new FilingRules(
-        submission, config.airspace(), registry.getReport().replication().serviceMicros());
+        submission,
+        config.airspace(),
+        registry.getReport().getServiceMicros(registry.getMonotonicMicros()));
   }
 
   /**

@@ -58,7 +58,7 @@ final class PartitionHealth {
 
   /** Returns the service time in Unix microseconds. */
   long getServiceMicros() {
-    return monotonicClock.getAsLong() + report.serviceOffsetMicros();
+    return report.getServiceMicros(monotonicClock.getAsLong());
   }
 
   long getSyncAllowanceMicros() {

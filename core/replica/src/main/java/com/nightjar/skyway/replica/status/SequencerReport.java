@@ -27,6 +27,11 @@ public record SequencerReport(
         counters);
   }
 
+  /** Returns the service time. That in {@link #replication} is as old as the report. */
+  public long getServiceMicros(long monotonicMicros) {
+    return monotonicMicros + serviceOffsetMicros;
+  }
+
   /** Returns whether the shard's node in {@code region} votes and is heard in time. */
   public boolean isPeerTimely(int region) {
     return !replication.streams().isEmpty() && replication.streams().get(region).isOwnerTimely();

@@ -99,7 +99,7 @@ final class WorkerThreads {
   }
 
   long getServiceMicros() {
-    return registry.getMonotonicMicros() + registry.getReport().serviceOffsetMicros();
+    return registry.getReport().getServiceMicros(registry.getMonotonicMicros());
   }
 
   /** Sets which component has stalled, or an empty string. A stalled thread cannot publish that. */

@@ -73,6 +73,25 @@ def test_backup_script_starts_a_new_chain_and_still_keeps_four_weeks() -> None:
         assert cluster.require_answer("/v1/state?consistency=latest")["digest"] in restore.stdout
 
 
+def test_backup_script_continues_one_chain_after_a_run_with_a_fast_clock() -> None:
+    with Cluster(region_count=1, is_secure=True) as cluster:
+        backups = cluster.directory / "backups"
+        for index in range(3):
+            cluster.submit_plan(create_indexed_flight(f"flight-{index}", index))
+            time.sleep(1)
+            assert run_backup_script(cluster, cluster.tokens["authority"]) == 0
+            if index == 0:
+                (first_file,) = backups.glob("*/*.backup")
+                first_file.rename(
+                    first_file.with_stem(time.strftime("%Y%m%dT%H%M%SZ", time.gmtime(time.time() + 9000)))
+                )
+
+        restore = cluster.run_command(
+            "restore", f"--backup={max(backups.iterdir())}", *cluster.list_successor_options("new"), check=False
+        )
+        assert cluster.require_answer("/v1/state?consistency=latest")["digest"] in restore.stdout, restore
+
+
 def test_backup_script_waits_for_a_run_that_has_the_directory() -> None:
     with Cluster(region_count=1) as cluster:
         backups = cluster.directory / "backups"

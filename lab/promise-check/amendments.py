@@ -102,6 +102,16 @@ class Version:
                 end_by_key[key] = max(previous_end, end)
         return min([released_seconds, *end_by_key.values()]) <= now_seconds
 
+    def is_before_next_leg(self, now_seconds: float) -> bool:
+        """Returns whether a leg has ended, and the valid_from of the next one has not passed."""
+        leg_end = -math.inf
+        for reservation in sorted(self.route, key=lambda item: parse_seconds(item["start"])):
+            start = parse_seconds(reservation["start"])
+            if start - leg_end >= SLOT_SECONDS and -math.inf < leg_end <= now_seconds <= start - CLEARANCE_LEAD_SECONDS:
+                return True
+            leg_end = max(leg_end, parse_seconds(reservation["end"]))
+        return False
+
     def is_late_request(self, request: Record, now_seconds: float) -> bool:
         """Returns whether a shift or diversion was decided before a leg's valid_from, which has passed."""
         leg_starts, leg_end = [], -math.inf

@@ -299,9 +299,10 @@ class Checker:
         closed = self.history.find_closed_triples(resources, includes, [plan_id], plan.is_bound_by)
         if any(layer in plan.layers[cell, slot] for cell, slot, layer in closed):
             return "closed"
-        if self.get_wall_seconds(time) <= plan.clearance_seconds:
+        now_seconds, version = self.get_wall_seconds(time), self.versions[plan_id]
+        if now_seconds <= plan.clearance_seconds or version.is_before_next_leg(now_seconds):
             return "too_early"
-        return "take_off_passed" if self.versions[plan_id].has_passed_take_off(self.get_wall_seconds(time)) else None
+        return "take_off_passed" if version.has_passed_take_off(now_seconds) else None
 
     def check_area_reads(self):
         for event in self.list_answered("occupancy"):

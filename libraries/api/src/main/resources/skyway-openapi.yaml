@@ -1274,7 +1274,7 @@ components:
         id: {type: string}
         cleared: {type: boolean}
         denial: {type: string, enum: [not_admitted, replaced, no_reservations, ended, unmerged_part, closed, too_early, take_off_passed]}
-        valid_from: {type: string, format: date-time, description: "30 s before the first reservation. The flight is cleared only after it."}
+        valid_from: {type: string, format: date-time, description: "30 s before the first reservation of the current or next leg. The flight is cleared only after it."}
         replaced_by: {type: string}
         current: {$ref: "#/components/schemas/Current"}
         closed: {$ref: "#/components/schemas/ClosedAreas"}

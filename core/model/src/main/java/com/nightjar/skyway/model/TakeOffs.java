@@ -35,11 +35,16 @@ public final class TakeOffs {
         .findFirst();
   }
 
-  /** Returns the last leg whose clearance time has passed, or else the first. */
+  /** A leg is current from its clearance time, or from the end of the one before it. */
   private static List<Reservation> findCurrentLeg(
       List<Reservation> route, long nowNanos, Airspace airspace) {
     return splitLegs(route, airspace).stream()
-        .reduce((earlier, later) -> getClearanceNanos(later) < nowNanos ? later : earlier)
+        .reduce((earlier, later) ->
+            getClearanceNanos(later) < nowNanos
+                    || earlier.stream()
+                        .allMatch(reservation -> reservation.window().endNanos() <= nowNanos)
+                ? later
+                : earlier)
         .orElseThrow();
   }
 

@@ -36,7 +36,8 @@ class TakeOffsTest {
     "-600, false",
     "179, false",
     "180, true",
-    "570, true",
+    "359, true",
+    "360, false",
     "571, false",
     "659, false",
     "660, true"

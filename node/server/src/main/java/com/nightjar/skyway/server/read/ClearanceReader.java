@@ -9,7 +9,6 @@ import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Closures;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.ErrorCode;
-import com.nightjar.skyway.model.FlightStarts;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanParts;
@@ -151,11 +150,11 @@ public final class ClearanceReader {
       List<ClosedArea> closed,
       long nowNanos) {
     PlanId id = decided.getId();
-    Window window = flight.findFlightWindow();
     Instant validFrom =
-        window == null
+        flight.reservations().isEmpty()
             ? null
-            : Instant.EPOCH.plusNanos(FlightStarts.getClearanceNanos(window.startNanos()));
+            : Instant.EPOCH.plusNanos(
+                TakeOffs.findCurrentClearanceNanos(flight, nowNanos, airspace.get()));
     return replica
         .runQuery(context, new Query.PlanById(id), bound)
         .thenCompose(result -> {

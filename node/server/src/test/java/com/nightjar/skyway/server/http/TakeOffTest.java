@@ -88,6 +88,28 @@ class TakeOffTest {
     client.sendGet("/v1/plans/" + id + "/clearance").assertError(503, "a withdrawal");
   }
 
+  /** The second leg begins at 600 s. */
+  @ParameterizedTest
+  @CsvSource({
+    "59, -30,",
+    "60, 570, TOO_EARLY",
+    "570, 570, TOO_EARLY",
+    "571, 570,",
+    "660, 570, ENDED"
+  })
+  void statesValidFromOfTheNextLegDuringAStop(
+      long offsetSeconds, long validFromSeconds, @Nullable Denial expectedDenial) throws Exception {
+    List<Reservation> legs = List.of(createLeg(0), createLeg(1));
+    PlanId id = client.submitPlan(FLIGHT.withEffects(legs, List.of(), List.of())).id();
+    server.getReplica().setServiceSeconds(START_SECONDS + offsetSeconds);
+
+    ClearanceAnswer answer = readClearance(id);
+
+    assertThat(answer.denial()).isEqualTo(expectedDenial);
+    assertThat(answer.validFrom())
+        .isEqualTo(Instant.ofEpochSecond(START_SECONDS + validFromSeconds));
+  }
+
   @Test
   void clearsNoLaterLegUntilPositionsCoverItsDeadline() throws Exception {
     List<Reservation> legs = List.of(createLeg(0), createLeg(1));

@@ -20,11 +20,14 @@ import com.nightjar.skyway.replica.peer.Outbox;
 import com.nightjar.skyway.replica.status.PartitionProgress;
 import com.nightjar.skyway.replica.status.StatusRegistry;
 import com.nightjar.skyway.storage.PlanStore;
+import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Answers, on the read worker, the queries that need only one partition's store. */
 public final class HistoryReader {
+  private static final int MAX_LOOKUP_KEY_COUNT = 16;
+
   private final Airspace airspace;
   private final int partition;
   private final PlanStore store;
@@ -33,6 +36,9 @@ public final class HistoryReader {
   private final ReadOnlyGuard guard;
   private final WaitingReads waitingReads;
   private final SnapshotSender snapshotSender;
+
+  /** Each step starts one, so that a lookup waits for no more than one page. */
+  private final ArrayDeque<Runnable> scans = new ArrayDeque<>();
 
   public HistoryReader(
       ReplicaConfig config,
@@ -55,10 +61,30 @@ public final class HistoryReader {
   }
 
   public <T> void startRead(PartitionRequest.Read<T> read, ResponseHandler<ReadResult<T>> handler) {
-    waitingReads.startRead(
-        () -> guard.<@Nullable ReadResult<T>>computeValue(() -> evaluateRead(read)),
-        handler,
-        registry.getMonotonicMicros());
+    long startMicros = registry.getMonotonicMicros();
+    Runnable start =
+        () ->
+            waitingReads.startRead(
+                () -> guard.<@Nullable ReadResult<T>>computeValue(() -> evaluateRead(read)),
+                handler,
+                startMicros);
+    if (isScan(read.query())) {
+      scans.add(start);
+    } else {
+      start.run();
+    }
+  }
+
+  /** Closures and clearances need only lookups. */
+  private static boolean isScan(Query<?> query) {
+    return query instanceof Query.Listing listing
+        && listing.limit() > 0
+        && switch (listing.filter()) {
+          case PlanFilter.ByLabel _ -> false;
+          case PlanFilter.ByIds(List<PlanId> ids) -> ids.size() > MAX_LOOKUP_KEY_COUNT;
+          case PlanFilter.AtPositions keys -> keys.positions().size() > MAX_LOOKUP_KEY_COUNT;
+          default -> true;
+        };
   }
 
   public void receiveMessage(int senderNode, PartitionMessage message) {
@@ -71,14 +97,20 @@ public final class HistoryReader {
 
   public void flushOutput(long nowMicros) {
     waitingReads.retryReads(nowMicros);
+    if (!scans.isEmpty()) {
+      scans.remove().run();
+    }
     if (!registry.getProgress(partition).hasFailed()) {
       snapshotSender.sendChunks();
     }
   }
 
-  /** Returns whether {@link #flushOutput} would send another chunk of a snapshot. */
+  /**
+   * Returns whether {@link #flushOutput} would start a scan, or send another chunk of a snapshot.
+   */
   public boolean hasDeferredWork() {
-    return snapshotSender.hasCredit() && !registry.getProgress(partition).hasFailed();
+    return !scans.isEmpty()
+        || (snapshotSender.hasCredit() && !registry.getProgress(partition).hasFailed());
   }
 
   @SuppressWarnings("unchecked") // Each case yields the type argument of its query.

@@ -2,7 +2,6 @@ package com.nightjar.skyway.replica.history;
 
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.RequestException;
-import com.nightjar.skyway.replica.IntervalTimer;
 import com.nightjar.skyway.replica.ResponseHandler;
 import java.util.ArrayDeque;
 import java.util.function.BooleanSupplier;
@@ -10,15 +9,23 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The reads that wait for a partition to reach their position. */
+/**
+ * The reads that wait for a partition to reach their position. Most wait for milliseconds, and a
+ * flood of reads that wait for seconds must neither refuse nor delay those.
+ */
 public final class WaitingReads {
+  /** At this count, a slow read fails to make room for a new one. */
   private static final int MAX_WAITING_COUNT = 10_000;
+
   private static final long TIMEOUT_MICROS = 5_000_000;
 
   /** A read that has waited this long is retried only once each interval. */
   private static final long SLOW_READ_MICROS = 150_000;
 
   private static final long SLOW_RETRY_INTERVAL_MICROS = 20_000;
+
+  /** The retries of slow reads get one part in this many of the thread's time. */
+  private static final int SLOW_TIME_SHARE_DIVISOR = 5;
 
   /**
    * The retries of one step end after this time. The next step continues with the remaining reads.
@@ -33,8 +40,11 @@ public final class WaitingReads {
 
   private final LongSupplier clock;
   private final BooleanSupplier hasLongOutage;
-  private final IntervalTimer slowRetryTimer = new IntervalTimer(SLOW_RETRY_INTERVAL_MICROS);
-  private final ArrayDeque<Read<?>> reads = new ArrayDeque<>();
+
+  private final ArrayDeque<Read<?>> recentReads = new ArrayDeque<>();
+
+  private final ArrayDeque<Read<?>> slowReads = new ArrayDeque<>();
+  private long slowRetryMicros = Long.MIN_VALUE;
 
   /** While {@code hasLongOutage} is true, a read fails instead of waiting. */
   public WaitingReads(LongSupplier clock, BooleanSupplier hasLongOutage) {
@@ -48,26 +58,18 @@ public final class WaitingReads {
   }
 
   public void retryReads(long nowMicros) {
-    if (reads.isEmpty()) {
-      return;
-    }
-    boolean isSlowRetryDue = slowRetryTimer.pollExpiry(nowMicros);
-    long deadlineMicros = clock.getAsLong() + MAX_RETRY_MICROS;
-    for (int count = reads.size(); count > 0; count--) {
-      Read<?> read = reads.removeFirst();
-      if (isSlowRetryDue || nowMicros - read.startMicros() < SLOW_READ_MICROS) {
-        attemptRead(read, nowMicros);
-        if (clock.getAsLong() > deadlineMicros) {
-          return;
-        }
-      } else {
-        reads.add(read);
-      }
+    retryQueue(recentReads, nowMicros);
+    if (nowMicros >= slowRetryMicros && !slowReads.isEmpty()) {
+      long startMicros = clock.getAsLong();
+      retryQueue(slowReads, nowMicros);
+      long workMicros = clock.getAsLong() - startMicros;
+      slowRetryMicros =
+          nowMicros + Math.max(SLOW_RETRY_INTERVAL_MICROS, SLOW_TIME_SHARE_DIVISOR * workMicros);
     }
   }
 
   public int getCount() {
-    return reads.size();
+    return recentReads.size() + slowReads.size();
   }
 
   /**
@@ -75,12 +77,21 @@ public final class WaitingReads {
    * longer.
    */
   public void requireWaitAllowed(long startMicros, long nowMicros) {
-    if (nowMicros - startMicros > TIMEOUT_MICROS
-        || hasLongOutage.getAsBoolean()
-        || reads.size() >= MAX_WAITING_COUNT) {
-      throw new RequestException(
-          ErrorCode.UNAVAILABLE,
-          "the node has not caught up with the session, or a plan that concerns the read is undecided");
+    if (nowMicros - startMicros > TIMEOUT_MICROS || hasLongOutage.getAsBoolean()) {
+      throw createTimeoutError();
+    }
+  }
+
+  private void retryQueue(ArrayDeque<Read<?>> reads, long nowMicros) {
+    if (reads.isEmpty()) {
+      return;
+    }
+    long deadlineMicros = clock.getAsLong() + MAX_RETRY_MICROS;
+    for (int count = reads.size(); count > 0 && !reads.isEmpty(); count--) {
+      attemptRead(reads.removeFirst(), nowMicros);
+      if (clock.getAsLong() > deadlineMicros) {
+        return;
+      }
     }
   }
 
@@ -90,13 +101,27 @@ public final class WaitingReads {
       result = read.evaluate().get();
       if (result == null) {
         requireWaitAllowed(read.startMicros(), nowMicros);
-        reads.add(read);
-        return;
       }
     } catch (RequestException error) {
       read.handler().onError(error);
       return;
     }
-    read.handler().onResult(result);
+    if (result != null) {
+      read.handler().onResult(result);
+      return;
+    }
+    (nowMicros - read.startMicros() < SLOW_READ_MICROS ? recentReads : slowReads).add(read);
+    if (getCount() > MAX_WAITING_COUNT) {
+      (slowReads.isEmpty() ? recentReads : slowReads)
+          .remove()
+          .handler()
+          .onError(createTimeoutError());
+    }
+  }
+
+  private static RequestException createTimeoutError() {
+    return new RequestException(
+        ErrorCode.UNAVAILABLE,
+        "the node has not caught up with the session, or a plan that concerns the read is undecided");
   }
 }

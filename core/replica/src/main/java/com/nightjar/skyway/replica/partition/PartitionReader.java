@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Answers the queries that need the engine, once the plans that they concern are decided. Large
- * ones run in slices, one query at a time, in a bounded share of the thread.
+ * ones run in slices, in a bounded share of the thread. New ones and those that have turned out
+ * long take turns, one query of each at a time.
  */
 final class PartitionReader {
   /** Large reads get one part in this many of the thread's time. */
@@ -37,6 +38,9 @@ final class PartitionReader {
 
   private static final int MAX_LARGE_READ_COUNT = 64;
 
+  /** The clearance of a long flight needs less work. */
+  private static final long MAX_SHORT_READ_MICROS = 4_000;
+
   /** A result further below the append position is stale. */
   private static final long MAX_CURRENT_LAG_MICROS = 5_000_000;
 
@@ -47,7 +51,9 @@ final class PartitionReader {
   private final GenerationGate gate;
   private final WaitingReads waitingReads;
   private final ReadSlicer slicer;
-  private final ArrayDeque<LargeRead<?>> largeReads = new ArrayDeque<>();
+  private final ArrayDeque<LargeRead<?>> shortReads = new ArrayDeque<>();
+  private final ArrayDeque<LargeRead<?>> longReads = new ArrayDeque<>();
+  private boolean areShortReadsFirst;
   private long creditMicros;
   private long creditedUntilMicros;
 
@@ -93,7 +99,7 @@ final class PartitionReader {
         handler::onResult,
         error -> {
           if (error instanceof ReadSlicer.LongSearchException
-              && largeReads.size() < MAX_LARGE_READ_COUNT / 2) {
+              && countLargeReads() < MAX_LARGE_READ_COUNT / 2) {
             startLargeRead(read, handler);
           } else {
             handler.onError(error);
@@ -126,22 +132,38 @@ final class PartitionReader {
 
   void retryReads(long nowMicros) {
     waitingReads.retryReads(nowMicros);
-    if (largeReads.isEmpty()) {
+    if (countLargeReads() == 0) {
       return;
     }
-    int weight = nowMicros - largeReads.getFirst().startMicros > URGENT_AGE_MICROS ? 3 : 1;
+    int weight =
+        nowMicros - (longReads.isEmpty() ? shortReads : longReads).getFirst().startMicros
+                > URGENT_AGE_MICROS
+            ? 3
+            : 1;
     creditMicros =
         Math.min(
             weight * MAX_CREDIT_MICROS,
             creditMicros + weight * (nowMicros - creditedUntilMicros) / TIME_SHARE_DIVISOR);
     creditedUntilMicros = nowMicros;
-    for (int count = largeReads.size(); count > 0 && creditMicros > 0; count--) {
-      largeReads.removeFirst().runSlices();
+    if (creditMicros > 0) {
+      areShortReadsFirst = !areShortReadsFirst;
+      runLargeReads(areShortReadsFirst ? shortReads : longReads);
+      runLargeReads(areShortReadsFirst ? longReads : shortReads);
     }
   }
 
+  private void runLargeReads(ArrayDeque<LargeRead<?>> reads) {
+    for (int count = reads.size(); count > 0 && creditMicros > 0; count--) {
+      reads.removeFirst().runSlices(reads);
+    }
+  }
+
+  private int countLargeReads() {
+    return shortReads.size() + longReads.size();
+  }
+
   int getWaitingCount() {
-    return waitingReads.getCount() + largeReads.size();
+    return waitingReads.getCount() + countLargeReads();
   }
 
   /** Returns the position of the read, or null until the engine has indexed it. */
@@ -186,18 +208,18 @@ final class PartitionReader {
 
   private <T> void addLargeRead(
       Query<T> query, long position, ResponseHandler<ReadResult<T>> handler) {
-    if (largeReads.size() >= MAX_LARGE_READ_COUNT) {
+    if (countLargeReads() >= MAX_LARGE_READ_COUNT) {
       handler.onError(
           new RequestException(
               ErrorCode.OVERLOADED,
               "the node runs its limit of %d large reads".formatted(MAX_LARGE_READ_COUNT)));
       return;
     }
-    if (largeReads.isEmpty()) {
+    if (countLargeReads() == 0) {
       creditedUntilMicros = health.getMonotonicMicros();
     }
     try {
-      largeReads.add(new LargeRead<>(slicer.sliceQuery(query, position), position, handler));
+      shortReads.add(new LargeRead<>(slicer.sliceQuery(query, position), position, handler));
     } catch (RequestException error) {
       handler.onError(error);
     }
@@ -218,7 +240,7 @@ final class PartitionReader {
     }
 
     /** Answers the read, or queues it again: behind the others if it waits for a verdict. */
-    void runSlices() {
+    void runSlices(ArrayDeque<LargeRead<?>> queue) {
       boolean isWaiting = false;
       try {
         while (!isWaiting && creditMicros > 0 && sliceIndex < slices.count()) {
@@ -238,10 +260,12 @@ final class PartitionReader {
       }
       if (sliceIndex == slices.count()) {
         handler.onResult(createResult(position, slices.getValue().get(), costMicros));
+      } else if (queue == shortReads && costMicros > MAX_SHORT_READ_MICROS) {
+        longReads.addLast(this);
       } else if (isWaiting) {
-        largeReads.addLast(this);
+        queue.addLast(this);
       } else {
-        largeReads.addFirst(this);
+        queue.addFirst(this);
       }
     }
   }

@@ -3,6 +3,7 @@ package com.nightjar.skyway.server.admin;
 import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.server.filing.TrafficMeter;
+import com.nightjar.skyway.server.scheduling.PeriodicTask;
 import com.nightjar.skyway.server.scheduling.StepScheduler;
 import com.nightjar.skyway.sharding.NodeUsage;
 import com.nightjar.skyway.sharding.SampledPlan;
@@ -25,7 +26,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
@@ -55,17 +55,11 @@ public final class UsageService implements AutoCloseable {
 
   /** {@code sampleFile} keeps the sample across restarts. */
   public UsageService(@Nullable Path sampleFile) {
-    var _ =
-        thread.scheduleWithFixedDelay(
-            this::addReading, 0, READING_INTERVAL_SECONDS, TimeUnit.SECONDS);
+    PeriodicTask.startTask(thread, Duration.ofSeconds(READING_INTERVAL_SECONDS), this::addReading);
     if (sampleFile != null) {
       thread.execute(() -> loadSample(sampleFile));
-      var _ =
-          thread.scheduleWithFixedDelay(
-              () -> saveSample(sampleFile),
-              SAVE_INTERVAL_SECONDS,
-              SAVE_INTERVAL_SECONDS,
-              TimeUnit.SECONDS);
+      PeriodicTask.startTask(
+          thread, Duration.ofSeconds(SAVE_INTERVAL_SECONDS), () -> saveSample(sampleFile));
     }
   }
 

@@ -137,8 +137,8 @@ public final class AdmissionGate implements AutoCloseable {
   }
 
   /** Adds to the cost of a request that has started, which delays the caller's later ones. */
-  public synchronized void chargeCaller(Caller caller, double cost) {
-    policy.chargeOperator(getOperator(caller), cost, caller.isAuthority());
+  public synchronized void chargeCaller(Caller caller, double cost, boolean isUrgent) {
+    policy.chargeOperator(getOperator(caller), cost, caller.isAuthority(), isUrgent);
   }
 
   /** Returns whether any request waits, so that priorities matter. */
@@ -147,13 +147,14 @@ public final class AdmissionGate implements AutoCloseable {
   }
 
   /** Takes back the advantage of a submission that has turned out not to be urgent. */
-  public synchronized void revokePriority(Caller caller) {
-    policy.revokePriority(getOperator(caller));
+  public synchronized void revokePriority(Caller caller, boolean isRetiming) {
+    policy.revokePriority(getOperator(caller), isRetiming);
   }
 
   /** Charges for the children of a request's H3 parents, which its body's size does not show. */
-  public synchronized void chargeExpansion(Caller caller, long cellCount, boolean isSubmission) {
-    chargeCaller(caller, RequestCost.estimateExpansion(cellCount));
+  public synchronized void chargeExpansion(
+      Caller caller, long cellCount, boolean isSubmission, boolean isUrgent) {
+    chargeCaller(caller, RequestCost.estimateExpansion(cellCount), isUrgent);
     if (isSubmission) {
       // A child is encoded in one byte, and a full tile of a large set in two.
       long byteCount =

@@ -80,12 +80,12 @@ final class AdmissionPolicy {
     return wouldExpire || !queue.offerRequest(request) ? rejectRequest(request, nowMicros) : null;
   }
 
-  void chargeOperator(String operator, double cost, boolean isAuthority) {
-    queue.chargeOperator(operator, cost, isAuthority);
+  void chargeOperator(String operator, double cost, boolean isAuthority, boolean isUrgent) {
+    queue.chargeOperator(operator, cost, isAuthority, isUrgent);
   }
 
-  void revokePriority(String operator) {
-    queue.revokePriority(operator);
+  void revokePriority(String operator, boolean isRetiming) {
+    queue.revokePriority(operator, isRetiming);
   }
 
   void chargeLinks(String operator, long byteCount) {

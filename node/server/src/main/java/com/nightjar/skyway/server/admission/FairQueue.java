@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.admission;
 
+import com.nightjar.skyway.server.request.RequestContext;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -22,11 +23,7 @@ final class FairQueue {
   /** Every caller of an insecure cluster. No operator's rate applies to it. */
   static final String ANONYMOUS_OPERATOR = "";
 
-  /**
-   * The share of an urgent flow, relative to an ordinary one. With a strict priority, one
-   * operator's flood of clearances could stop all new flights.
-   */
-  private static final double URGENT_WEIGHT = 16;
+  private static final double URGENT_WEIGHT = RequestContext.URGENT_WEIGHT;
 
   /** Behind a node's backlog, a request that has waited this long no longer precedes newer ones. */
   private static final long MAX_FIFO_WAIT_MICROS = 50_000;
@@ -39,11 +36,20 @@ final class FairQueue {
 
   private static final class Account {
     final OperatorLimits limits = new OperatorLimits();
+    final CostPredictor predictor = new CostPredictor();
     final Flow reads = new Flow(this, 1);
     final Flow submissions = new Flow(this, 1);
     final Flow urgentReads = new Flow(this, URGENT_WEIGHT);
     final Flow urgentSubmissions = new Flow(this, URGENT_WEIGHT);
+
+    /** Most shifts and releases are on the ground, and emergencies must not wait behind those. */
+    final Flow retimings = new Flow(this, URGENT_WEIGHT);
+
     final boolean isAnonymous;
+
+    /** Whether the account has added to the debt of {@link #costlyBucket}. */
+    boolean hasCostlyDebt;
+
     long intervalIndex;
     int intervalArrivalCount;
     double intervalCost;
@@ -80,6 +86,10 @@ final class FairQueue {
       this.weight = weight;
     }
 
+    boolean isUrgent() {
+      return weight > 1;
+    }
+
     void restartRateMeasurement() {
       backlogStartMicros = requests.getLast().arrivalMicros;
       startedCount = 0;
@@ -103,6 +113,10 @@ final class FairQueue {
   private final Queue<Flow> submissionFlows = new PriorityQueue<>(FLOW_ORDER);
 
   private final TokenBucket nodeBucket = new TokenBucket(Usage.INTERVAL_SECONDS);
+
+  /** The node's rate for costly requests. Its debt delays only the accounts that have caused it. */
+  private final TokenBucket costlyBucket = new TokenBucket(Usage.INTERVAL_SECONDS);
+
   private final TokenBucket linkBucket = new TokenBucket(Usage.INTERVAL_SECONDS);
   private final long maxQueuedBytes;
   private Rates rates;
@@ -146,7 +160,7 @@ final class FairQueue {
     Flow flow = account.getFlow(isSubmission, /* isUrgent= */ false);
     if (isNodeBacklogged
         || !flow.requests.isEmpty()
-        || !hasOperatorTokens(account, nowMicros)
+        || !hasOperatorTokens(flow, nowMicros)
         || !nodeBucket.hasTokens(rates.nodeRate(), nowMicros)
         || (isSubmission
             && (isLinkBacklogged || !linkBucket.hasTokens(rates.linkRate(), nowMicros)))) {
@@ -196,21 +210,27 @@ final class FairQueue {
    * Adds to the cost of a request that has started. The authority's large plans are urgent, so only
    * the node is charged for their excess.
    */
-  void chargeOperator(String operator, double cost, boolean isAuthority) {
+  void chargeOperator(String operator, double cost, boolean isAuthority, boolean isUrgent) {
     Account account = getAccount(operator);
     double excess = RequestCost.getExcess(cost);
     double operatorCost = isAuthority ? cost - excess : cost;
     chargeNode(account, cost);
-    account.limits.chargeCost(operatorCost, rates.operatorRate());
+    account.limits.chargeCost(account.predictor.settleCost(operatorCost), rates.operatorRate());
+    account.limits.chargeQuota(operatorCost);
     account.limits.chargeExcess(isAuthority ? 0 : excess);
     advanceFlow(account.submissions, operatorCost);
+    if (isUrgent) {
+      account.limits.chargeUrgentCost(operatorCost);
+      advanceFlow(account.urgentSubmissions, operatorCost);
+    }
   }
 
   /** Charges a submission that started as an urgent one to both of its operator's flows in full. */
-  void revokePriority(String operator) {
+  void revokePriority(String operator, boolean isRetiming) {
     Account account = getAccount(operator);
-    double cost = account.urgentSubmissions.maxRecentCost;
-    advanceFlow(account.urgentSubmissions, (URGENT_WEIGHT - 1) * cost);
+    Flow flow = isRetiming ? account.retimings : account.urgentSubmissions;
+    double cost = flow.maxRecentCost;
+    advanceFlow(flow, (URGENT_WEIGHT - 1) * cost);
     advanceFlow(account.submissions, cost);
   }
 
@@ -235,6 +255,7 @@ final class FairQueue {
     long cutoffMicros = nowMicros - (long) (OperatorLimits.MAX_DEBT_SECONDS * 1e6);
     if (isNodeBelowTarget) {
       nodeBucket.cancelDebt(cutoffMicros);
+      costlyBucket.cancelDebt(cutoffMicros);
     }
     if (areLinksBelowTarget) {
       linkBucket.cancelDebt(cutoffMicros);
@@ -251,7 +272,7 @@ final class FairQueue {
     while (nodeBucket.hasTokens(rates.nodeRate(), nowMicros)
         && findNextFlows(nowMicros) instanceof Queue<Flow> flows) {
       Flow flow = flows.remove();
-      if (!hasOperatorTokens(flow.account, nowMicros)) {
+      if (!hasOperatorTokens(flow, nowMicros)) {
         limitedFlows.add(flow);
         continue;
       }
@@ -318,6 +339,7 @@ final class FairQueue {
 
   private void markActive(Account account) {
     if (account.intervalIndex != intervalIndex) {
+      account.predictor.passIntervals(intervalIndex - account.intervalIndex);
       account.intervalIndex = intervalIndex;
       account.intervalArrivalCount = 0;
       account.intervalCost = 0;
@@ -325,7 +347,10 @@ final class FairQueue {
   }
 
   private Flow getFlow(QueuedRequest request) {
-    return getAccount(request.operator).getFlow(request.isSubmission, request.isUrgent);
+    Account account = getAccount(request.operator);
+    return request.isRetiming
+        ? account.retimings
+        : account.getFlow(request.isSubmission, request.isUrgent);
   }
 
   /** Returns the queue whose first flow is next, or null if no flow may start. */
@@ -339,7 +364,17 @@ final class FairQueue {
         : readFlows;
   }
 
-  private boolean hasOperatorTokens(Account account, long nowMicros) {
+  private boolean hasOperatorTokens(Flow flow, long nowMicros) {
+    Account account = flow.account;
+    if (flow.isUrgent() && account.limits.hasUrgentTokens(nowMicros)) {
+      return true;
+    }
+    if (costlyBucket.hasTokens(rates.nodeRate(), nowMicros)) {
+      account.hasCostlyDebt = false;
+    } else if (account.hasCostlyDebt) {
+      usage.isNodeLimited = true;
+      return false;
+    }
     if (account.isAnonymous) {
       return true;
     }
@@ -365,8 +400,13 @@ final class FairQueue {
   private void chargeRequest(Flow flow, int byteCount, boolean isSubmission) {
     double cost = RequestCost.estimateRequest(byteCount);
     chargeNode(flow.account, cost);
-    flow.account.limits.chargeCost(cost, rates.operatorRate());
+    flow.account.limits.chargeCost(
+        cost + flow.account.predictor.startRequest(), rates.operatorRate());
+    flow.account.limits.chargeQuota(cost);
     flow.account.limits.startParsing(byteCount);
+    if (flow.isUrgent()) {
+      flow.account.limits.chargeUrgentCost(cost);
+    }
     double shareCost = isSubmission ? Math.max(cost, chargeLinks(byteCount)) : cost;
     flow.maxRecentCost = Math.max(shareCost, COST_DECAY_FACTOR * flow.maxRecentCost);
     advanceFlow(flow, shareCost);
@@ -378,7 +418,9 @@ final class FairQueue {
 
   private void chargeNode(Account account, double cost) {
     markActive(account);
-    nodeBucket.removeTokens(cost);
+    boolean isCostly = cost > RequestCost.MAX_USUAL_COST;
+    (isCostly ? costlyBucket : nodeBucket).removeTokens(cost);
+    account.hasCostlyDebt |= isCostly;
     account.intervalCost += cost;
     usage.startedCost += cost;
     usage.maxOperatorCost = Math.max(usage.maxOperatorCost, account.intervalCost);

@@ -14,6 +14,12 @@ final class OperatorLimits {
    */
   private static final double EXCESS_RATE = 2_000;
 
+  /** Urgent requests up to this cost a second need not wait for their operator's other buckets. */
+  private static final double URGENT_RATE = 200;
+
+  private static final double MAX_URGENT_DEBT_SECONDS = 2;
+
+  private final TokenBucket urgentBucket = new TokenBucket(/* burstSeconds= */ 0.1);
   private final TokenBucket bucket = new TokenBucket(/* burstSeconds= */ 0.05);
   private final TokenBucket excessBucket = new TokenBucket(/* burstSeconds= */ 0.25);
   private final TokenBucket quotaBucket = new TokenBucket(/* burstSeconds= */ 1);
@@ -29,13 +35,28 @@ final class OperatorLimits {
 
   /** Checks the rates that do not follow the load. */
   boolean hasFixedRateTokens(long nowMicros) {
-    return excessBucket.hasTokens(EXCESS_RATE, nowMicros)
-        && (quotaRate == null || quotaBucket.hasTokens(quotaRate, nowMicros));
+    return excessBucket.hasTokens(EXCESS_RATE, nowMicros) && hasQuotaTokens(nowMicros);
+  }
+
+  boolean hasUrgentTokens(long nowMicros) {
+    return urgentBucket.hasTokens(URGENT_RATE, nowMicros) && hasQuotaTokens(nowMicros);
+  }
+
+  void chargeUrgentCost(double cost) {
+    urgentBucket.removeTokens(cost);
+    urgentBucket.limitDebt(URGENT_RATE * MAX_URGENT_DEBT_SECONDS);
+  }
+
+  private boolean hasQuotaTokens(long nowMicros) {
+    return quotaRate == null || quotaBucket.hasTokens(quotaRate, nowMicros);
   }
 
   void chargeCost(double cost, double operatorRate) {
     bucket.removeTokens(cost);
     bucket.limitDebt(operatorRate * MAX_DEBT_SECONDS);
+  }
+
+  void chargeQuota(double cost) {
     if (quotaRate != null) {
       quotaBucket.removeTokens(cost);
       // A quota below 4 requests a second still charges a usual plan in full.

@@ -6,6 +6,7 @@ abstract class QueuedRequest {
   final int byteCount;
   final boolean isSubmission;
   final boolean isUrgent;
+  final boolean isRetiming;
   final long fingerprint;
   final int source;
 
@@ -17,6 +18,7 @@ abstract class QueuedRequest {
     byteCount = content.getByteCount();
     isSubmission = content.isSubmission();
     isUrgent = content.isUrgent();
+    isRetiming = content.isRetiming();
     fingerprint = RetryDetector.computeFingerprint(operator, content);
     source = RetryDetector.computeSource(operator, content);
   }

@@ -10,6 +10,9 @@ public final class RequestCost {
   /** A larger body is parsed on another thread, while its operator's later requests start. */
   public static final int MAX_INLINE_BYTES = 32 << 10;
 
+  /** A request above this cost is <em>costly</em>: a few would hold up many usual ones. */
+  static final double MAX_USUAL_COST = 10;
+
   /** A plan above this cost occupies a deciding thread for about a millisecond or more. */
   private static final double MAX_ORDINARY_COST = 100;
 
@@ -37,6 +40,12 @@ public final class RequestCost {
   private static final double COST_PER_CONSTRAINT = 1;
   private static final double COST_PER_CORRIDOR = 0.25;
 
+  /** Finding, storing, redacting and sending one id of a core. */
+  private static final double COST_PER_CORE_MEMBER = 1 / 20.0;
+
+  /** The base cost pays for a core of this size. */
+  private static final int MAX_USUAL_CORE_SIZE = 32;
+
   private RequestCost() {}
 
   /** Returns the cost that is known before parsing. */
@@ -47,6 +56,11 @@ public final class RequestCost {
   /** Returns the further cost of a request that stands for {@code requestCount} single ones. */
   public static double estimateBatch(int requestCount) {
     return (requestCount - 1) * BASE_COST;
+  }
+
+  /** Returns the further cost of an exclusion. */
+  public static double estimateCore(int memberCount) {
+    return Math.max(0, memberCount - MAX_USUAL_CORE_SIZE) * COST_PER_CORE_MEMBER;
   }
 
   /** Returns the excess cost that is assumed for a body until it has been parsed. */
@@ -60,7 +74,7 @@ public final class RequestCost {
   }
 
   /** Returns the part of {@code cost} above that of the largest ordinary plan. */
-  static double getExcess(double cost) {
+  public static double getExcess(double cost) {
     return Math.max(0, cost - MAX_ORDINARY_COST);
   }
 

@@ -4,79 +4,73 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.nightjar.skyway.api.Rfc3339;
+import com.nightjar.skyway.model.PlanPriority;
 import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.Window;
 import java.io.IOException;
-import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 
-/** The fields of a plan, a flight or an amendment that decide whether it is urgent. */
+/** Collects the {@link PlanPriority.Effects} of a plan, a flight or an amendment before parsing. */
 public final class WriteSummary {
-  /** An amendment whose route begins within this time is taken to be in the air. */
-  private static final Duration MAX_AIRBORNE_LEAD = Duration.ofMinutes(2);
+  /** Stands for an absent or invalid time. */
+  public static final long UNKNOWN_NANOS = Window.OPEN_END_NANOS;
 
   private static final JsonFactory JSON = new JsonFactory();
 
-  private boolean hasRoute;
+  private final List<Window> route = new ArrayList<>();
   private boolean hasTarget;
   private boolean isEmergency;
-  private boolean changesAirspace;
-  private Instant routeStart = Instant.MAX;
+  private boolean isIntervention;
 
-  public WriteSummary(boolean hasTarget, boolean isEmergency) {
+  public WriteSummary(boolean hasTarget, boolean isEmergency, boolean isIntervention) {
     this.hasTarget = hasTarget;
     this.isEmergency = isEmergency;
+    this.isIntervention = isIntervention;
   }
 
-  /** Reads a request's body without validating it. One that is not JSON counts as a new flight. */
+  /** Reads a request's body without validating it. One that is not JSON is not urgent. */
   public static WriteSummary readJson(byte[] body, int length, boolean isAmendment) {
-    WriteSummary summary = new WriteSummary(isAmendment, /* isEmergency= */ false);
-    summary.changesAirspace = isAmendment;
+    WriteSummary summary = new WriteSummary(isAmendment, /* isEmergency= */ false, isAmendment);
     try (JsonParser parser = JSON.createParser(body, 0, length)) {
       parser.nextToken();
-      summary.readFields(parser);
+      summary.readFields(parser, /* isReservation= */ false);
       return summary;
     } catch (IOException | RequestException _) {
-      return new WriteSummary(/* hasTarget= */ false, /* isEmergency= */ false)
-          .addRoute(Instant.MAX);
+      return new WriteSummary(
+          /* hasTarget= */ false, /* isEmergency= */ false, /* isIntervention= */ false);
     }
   }
 
-  /** States that the write constrains, withdraws or amends, unlike a plain cancellation. */
-  public WriteSummary setChangesAirspace(boolean value) {
-    changesAirspace = value;
-    return this;
-  }
-
-  /** Adds a reservation, or coordinates, and returns this summary. */
-  public WriteSummary addRoute(Instant start) {
-    hasRoute = true;
-    if (start.isBefore(routeStart)) {
-      routeStart = start;
-    }
-    return this;
+  /** Adds a reservation, or coordinates. A route without an end is taken to be short. */
+  public void addRoute(long startNanos, long endNanos) {
+    route.add(new Window(startNanos, endNanos == UNKNOWN_NANOS ? startNanos : endNanos));
   }
 
   /** An emergency of a caller without that scope is urgent too, but only gets its 403 sooner. */
   public boolean isUrgent(Instant now) {
-    return (changesAirspace && !hasRoute)
-        || isEmergency
-        || (hasTarget && countsAsBegun(routeStart, now));
+    return PlanPriority.of(
+            new PlanPriority.Effects(isEmergency, isIntervention, hasTarget, route),
+            Instant.EPOCH.until(now).toNanos())
+        .isUrgent();
   }
 
-  /** Returns whether a flight whose route begins at {@code start} may be in the air. */
-  public static boolean countsAsBegun(Instant start, Instant now) {
-    return start.isBefore(now.plus(MAX_AIRBORNE_LEAD));
+  public boolean hasRoute() {
+    return !route.isEmpty();
   }
 
-  private void readFields(JsonParser parser) throws IOException {
+  private void readFields(JsonParser parser, boolean isReservation) throws IOException {
+    boolean hasRoute = isReservation;
+    long startNanos = UNKNOWN_NANOS;
+    long endNanos = UNKNOWN_NANOS;
     for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
       JsonToken token = parser.nextToken();
       if (name.equals("plan") && token == JsonToken.START_OBJECT) {
-        readFields(parser);
+        readFields(parser, /* isReservation= */ false);
       } else if (name.equals("reservations") && token == JsonToken.START_ARRAY) {
         while (parser.nextToken() == JsonToken.START_OBJECT) {
-          hasRoute = true;
-          readFields(parser);
+          readFields(parser, /* isReservation= */ true);
         }
       } else if (name.equals("replaces") && token == JsonToken.START_ARRAY) {
         while (parser.nextToken() == JsonToken.VALUE_STRING) {
@@ -84,18 +78,36 @@ public final class WriteSummary {
         }
       } else if (name.equals("constraints") && token == JsonToken.START_ARRAY) {
         while (parser.nextToken() == JsonToken.START_OBJECT) {
-          changesAirspace = true;
-          parser.skipChildren();
+          isIntervention |= readIsClosure(parser);
         }
       } else if (name.equals("start") && token == JsonToken.VALUE_STRING) {
-        var _ = addRoute(Instant.EPOCH.plusNanos(Rfc3339.parseTime(name, parser.getText())));
+        startNanos = Rfc3339.parseTime(name, parser.getText());
+      } else if (name.equals("end") && token == JsonToken.VALUE_STRING) {
+        endNanos = Rfc3339.parseTime(name, parser.getText());
       } else {
         hasRoute |= name.equals("coordinates") && token != JsonToken.VALUE_NULL;
-        changesAirspace |= name.equals("unless_started") && token == JsonToken.VALUE_TRUE;
-        changesAirspace |= name.equals("change") && token == JsonToken.START_OBJECT;
+        isIntervention |= name.equals("unless_started") && token == JsonToken.VALUE_TRUE;
+        isIntervention |= name.equals("change") && token == JsonToken.START_OBJECT;
         isEmergency |= name.equals("emergency") && token == JsonToken.VALUE_TRUE;
+
         parser.skipChildren();
       }
     }
+    if (hasRoute) {
+      addRoute(startNanos, endNanos);
+    }
+  }
+
+  /** Reads one constraint. Only caps have a limit. */
+  private static boolean readIsClosure(JsonParser parser) throws IOException {
+    boolean isClosure = true;
+    for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+      if (parser.nextToken().isNumeric()) {
+        isClosure &=
+            !name.equals("limit_db") && (!name.equals("limit") || parser.getDoubleValue() == 0);
+      }
+      parser.skipChildren();
+    }
+    return isClosure;
   }
 }

@@ -21,10 +21,10 @@ import com.nightjar.skyway.server.request.RemovedPlans;
 import com.nightjar.skyway.server.request.ReplicaCalls;
 import com.nightjar.skyway.server.request.RequestContext;
 import com.nightjar.skyway.server.request.UnknownPlanException;
+import com.nightjar.skyway.server.request.Workers;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,14 +34,14 @@ public final class ClosureService {
   private final ReplicaCalls replica;
   private final PlanService plans;
   private final ReadService reads;
-  private final Executor workers;
+  private final Workers workers;
 
   public ClosureService(
       Supplier<Airspace> airspace,
       ReplicaCalls replica,
       PlanService plans,
       ReadService reads,
-      Executor workers) {
+      Workers workers) {
     this.airspace = airspace;
     this.replica = replica;
     this.plans = plans;
@@ -60,7 +60,8 @@ public final class ClosureService {
     PlanValidator.validatePlan(plan, current);
     context.caller().authorizeFiling(plan);
     RequestTime time = RequestTimes.createRequestTime(replica, context, asOfNanos);
-    return new ClosureFiling(current, replica, plans, reads, workers, context, plan, time)
+    return new ClosureFiling(
+            current, replica, plans, reads, workers.getExecutor(context), context, plan, time)
         .closeArea();
   }
 
@@ -87,7 +88,7 @@ public final class ClosureService {
                       : listConcurrentVersions(context, decided, result.through())
                           .thenCompose(listing -> selectTargets(context, id, plan, listing));
                 },
-                workers);
+                workers.getExecutor(context));
     replica.flushRequests();
     return RemovedPlans.reportRemoval(replica, context, id, targets.thenApply(ClosureAnswer::new));
   }
@@ -95,7 +96,8 @@ public final class ClosureService {
   /** Waits for the leases of the requests that may have missed the first version of the chain. */
   private CompletableFuture<ClosureVersions.Listing> listConcurrentVersions(
       RequestContext context, DecidedPlan closure, long position) {
-    ClosureVersions versions = new ClosureVersions(replica, workers, closure.plan());
+    ClosureVersions versions =
+        new ClosureVersions(replica, workers.getExecutor(context), closure.plan());
     return versions
         .listVersions(context, position)
         .thenCompose(listing ->
@@ -165,6 +167,6 @@ public final class ClosureService {
                         && Closures.hasOnlyFreezes(next)
                     ? getClosure(context, nextId).thenApply(ClosureAnswer::plans)
                     : CompletableFuture.completedFuture(targets),
-            workers);
+            workers.getExecutor(context));
   }
 }

@@ -30,15 +30,18 @@ import com.nightjar.skyway.server.read.ReadService;
 import com.nightjar.skyway.server.request.Failures;
 import com.nightjar.skyway.server.request.ReplicaCalls;
 import com.nightjar.skyway.server.request.RequestContext;
+import com.nightjar.skyway.server.request.Workers;
 import java.io.ByteArrayInputStream;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.Executor;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -60,14 +63,17 @@ public final class ZoneSyncService {
   private static final int MAX_FILE_BYTES = 4 << 20;
   private static final int MAX_CLOSED_CELL_COUNT = 2_000_000;
 
+  private static final long QUEUE_TIMEOUT_SECONDS = 8;
+
   private final Supplier<Airspace> airspace;
   private final Supplier<ClusterVersion> clusterVersion;
   private final ReplicaCalls replica;
   private final PlanService plans;
   private final ListingService listings;
   private final ReadService reads;
-  private final Executor workers;
-  private final Semaphore runPermit = new Semaphore(1);
+  private final Workers workers;
+  private final Semaphore runPermit = new Semaphore(1, /* fair= */ true);
+  private final Set<String> syncingAccounts = ConcurrentHashMap.newKeySet();
 
   public ZoneSyncService(
       Supplier<Airspace> airspace,
@@ -76,7 +82,7 @@ public final class ZoneSyncService {
       PlanService plans,
       ListingService listings,
       ReadService reads,
-      Executor workers) {
+      Workers workers) {
     this.airspace = airspace;
     this.clusterVersion = clusterVersion;
     this.replica = replica;
@@ -90,16 +96,13 @@ public final class ZoneSyncService {
       RequestContext context, ZoneSyncRequest request) {
     context.caller().authorizeConstraints(request.operator());
     RequestTime requestTime = RequestTimes.createRequestTime(replica, context, request.asOfNanos());
-    if (!runPermit.tryAcquire()) {
-      throw new RequestException(
-          ErrorCode.OVERLOADED,
-          "the node is running another sync of zones, and runs one at a time");
+    if (!syncingAccounts.add(context.account())) {
+      throw createBusyError();
     }
-    Run run = new Run(context);
     return CompletableFuture.supplyAsync(
-            () -> run.syncZones(request, requestTime), Thread::startVirtualThread)
+            () -> syncInTurn(context, request, requestTime), Thread::startVirtualThread)
         .handle((answer, failure) -> {
-          runPermit.release();
+          syncingAccounts.remove(context.account());
           if (failure == null) {
             return answer;
           }
@@ -107,6 +110,30 @@ public final class ZoneSyncService {
           throw new RequestException(
               error.getCode(), renameOptions(String.valueOf(error.getMessage())));
         });
+  }
+
+  /** Each operator may have one request in the queue, so none can keep the others out. */
+  private ZoneSyncAnswer syncInTurn(
+      RequestContext context, ZoneSyncRequest request, RequestTime requestTime) {
+    try {
+      if (!runPermit.tryAcquire(QUEUE_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+        throw createBusyError();
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw createBusyError();
+    }
+    try {
+      context.requireOpen();
+      return new Run(context).syncZones(request, requestTime);
+    } finally {
+      runPermit.release();
+    }
+  }
+
+  private static RequestException createBusyError() {
+    return new RequestException(
+        ErrorCode.OVERLOADED, "the node is running another sync of zones, and runs one at a time");
   }
 
   private static String renameOptions(String message) {
@@ -233,7 +260,7 @@ public final class ZoneSyncService {
 
     private RequestContext createContext(Consistency consistency) {
       return context
-          .createStep(context.caller(), session.get(), workers)
+          .createStep(context.caller(), session.get(), workers.getExecutor(context))
           .withConsistency(consistency);
     }
 

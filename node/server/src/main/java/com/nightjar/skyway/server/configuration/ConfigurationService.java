@@ -34,12 +34,12 @@ import com.nightjar.skyway.replica.ReplicaService;
 import com.nightjar.skyway.replica.Submission;
 import com.nightjar.skyway.server.request.ReplicaCalls;
 import com.nightjar.skyway.server.request.RequestContext;
+import com.nightjar.skyway.server.request.Workers;
 import com.nightjar.skyway.server.security.ApiSecurity;
 import com.nightjar.skyway.server.security.Caller;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -63,7 +63,7 @@ public final class ConfigurationService {
   private final LayoutService layouts;
   private final ReplicaService replica;
   private final ReplicaCalls calls;
-  private final Executor workers;
+  private final Workers workers;
   private final @Nullable ApiSecurity security;
   private volatile IndexedRules indexedRules;
   private volatile @Nullable AirspaceFile currentFile;
@@ -73,7 +73,7 @@ public final class ConfigurationService {
       @Nullable ApiSecurity security,
       ReplicaService replica,
       ReplicaCalls calls,
-      Executor workers) {
+      Workers workers) {
     this.layouts = layouts;
     this.security = security;
     this.replica = replica;
@@ -105,7 +105,7 @@ public final class ConfigurationService {
                           .toList()),
                   AppliedSet.of(through));
             },
-            workers);
+            workers.getExecutor(context));
   }
 
   /**
@@ -123,7 +123,7 @@ public final class ConfigurationService {
                         : layouts
                             .getAirspace()
                             .getStartSlot(TimeUnit.NANOSECONDS.toSeconds(timeNanos))),
-            workers);
+            workers.getExecutor(context));
   }
 
   /** Returns the airspace file as it is once all changes through {@code version} have started. */
@@ -138,7 +138,7 @@ public final class ConfigurationService {
               return AirspaceJson.formatAirspace(
                   getRules().createConfig(AirspaceRules.LATEST, position + 1));
             },
-            workers);
+            workers.getExecutor(context));
   }
 
   /** Returns the cells around {@code center} with their present capacities. */

@@ -22,6 +22,7 @@ import com.nightjar.skyway.server.request.MappedList;
 import com.nightjar.skyway.server.request.ReadScheduler;
 import com.nightjar.skyway.server.request.ReplicaCalls;
 import com.nightjar.skyway.server.request.RequestContext;
+import com.nightjar.skyway.server.request.Workers;
 import com.nightjar.skyway.server.security.Caller;
 import java.util.List;
 import java.util.Map;
@@ -51,7 +52,7 @@ public final class FeedService {
   /**
    * Live events have accounts of their own, so that an operator's other reads do not delay them.
    */
-  private static final String LIVE_ACCOUNT_PREFIX = "\0feed ";
+  private static final String LIVE_PURPOSE = "feed";
 
   /** A slow poll is checked at this interval, so that progress events and the end are in time. */
   private static final long POLL_CHECK_MILLIS = 200;
@@ -68,12 +69,13 @@ public final class FeedService {
   private final Supplier<Airspace> airspace;
   private final ReplicaCalls replica;
   private final ReadScheduler scheduler;
-  private final Executor workers;
+  private final Workers workerPool;
   private final Supplier<Lineage> lineageSource;
   private final Disclosure disclosure;
   private final FeedTail tail;
   private final PartitionLag lag;
-  private final SharedQuota subscribers = new SharedQuota("feed subscribers", MAX_SUBSCRIBER_COUNT);
+  private final SharedQuota subscribers =
+      SharedQuota.createWithExtraReserve("feed subscribers", MAX_SUBSCRIBER_COUNT);
 
   /** An account reads one replay page at a time. This is the read that a new one follows. */
   private final Map<String, CompletableFuture<?>> lastReplayByAccount = new ConcurrentHashMap<>();
@@ -84,19 +86,19 @@ public final class FeedService {
       Supplier<Airspace> airspace,
       ReplicaCalls replica,
       ReadScheduler scheduler,
-      Executor workers,
+      Workers workerPool,
       Supplier<Lineage> lineageSource) {
     this.lineageSource = lineageSource;
     this.airspace = airspace;
     this.replica = replica;
     this.scheduler = scheduler;
-    this.workers = workers;
+    this.workerPool = workerPool;
     disclosure = new Disclosure(airspace, replica);
     RequestContext context =
         new RequestContext(
             Caller.UNRESTRICTED,
             Positions.ORIGIN,
-            workers,
+            workerPool.getExecutor(ReadScheduler.NODE_ACCOUNT),
             Consistency.LOCAL,
             ReadScheduler.NODE_ACCOUNT);
     lag =
@@ -176,6 +178,7 @@ public final class FeedService {
   public final class Subscription implements AutoCloseable {
     private final RequestContext context;
     private final RequestContext liveContext;
+    private final Executor workers;
     private final Caller caller;
     private final PlanFilter filter;
     private final Runnable releaseQuota;
@@ -211,13 +214,14 @@ public final class FeedService {
       caller = context.caller();
       progressEvent = createProgressEvent();
       earlyNotices = new EarlyNotices(caller, after -> readOwnPage(after, UNORDERED));
+      workers = workerPool.getExecutor(context.getSubaccount(LIVE_PURPOSE));
       liveContext =
           new RequestContext(
               caller,
               context.session(),
               workers,
               context.consistency(),
-              LIVE_ACCOUNT_PREFIX + context.account());
+              context.getSubaccount(LIVE_PURPOSE));
       filter =
           caller.mayReadAll()
               ? PlanFilter.ALL

@@ -76,6 +76,10 @@ public final class DryRunService {
       RequestContext context, Plan plan, Query.DryRun dryRun) {
     return replica
         .runQuery(context, dryRun)
+        .thenApply(result -> {
+          plans.chargeCore(context, result.value());
+          return result;
+        })
         .thenCompose(result ->
             disclosure
                 .redactVerdict(context, result.value(), result.through())

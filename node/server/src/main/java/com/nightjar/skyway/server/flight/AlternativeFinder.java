@@ -70,14 +70,12 @@ final class AlternativeFinder {
     return readPosition(context, flight)
         .thenCompose(position -> {
           RequestContext pinned =
-              new RequestContext(
-                  context.caller(),
-                  position,
-                  context.executor(),
-                  context.consistency() == Consistency.LOCAL
-                      ? Consistency.LOCAL
-                      : Consistency.DEFAULT,
-                  context.account());
+              context
+                  .withSession(position)
+                  .withConsistency(
+                      context.consistency() == Consistency.LOCAL
+                          ? Consistency.LOCAL
+                          : Consistency.DEFAULT);
 
           long delaySlotCount =
               clampDelay(flight, maxDelaySeconds, replica.getTimeNanos()) / slotSeconds;

@@ -10,7 +10,7 @@ import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.replica.ReplicaService;
 import com.nightjar.skyway.server.filing.PlanService;
 import com.nightjar.skyway.server.request.RequestContext;
-import com.nightjar.skyway.server.request.WorkerPool;
+import com.nightjar.skyway.server.request.Workers;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
@@ -30,14 +30,14 @@ public final class AmendService {
   private final ReplicaService replica;
   private final PlanService plans;
   private final FlightService flights;
-  private final WorkerPool workers;
+  private final Workers workers;
 
   public AmendService(
       Supplier<Airspace> airspace,
       ReplicaService replica,
       PlanService plans,
       FlightService flights,
-      WorkerPool workers) {
+      Workers workers) {
     this.airspace = airspace;
     this.replica = replica;
     this.plans = plans;
@@ -73,7 +73,7 @@ public final class AmendService {
                       replica.flushRequests();
                       return response;
                     },
-                    workers));
+                    workers.getExecutor(context)));
   }
 
   private CompletableFuture<AmendRequest> resolveRequest(RequestContext context, AmendCall call) {

@@ -80,9 +80,13 @@ public final class FlightBatch {
     }
     PlanValidator.requireLimit("flights", requests.size(), FlightBatchAnswer.MAX_FLIGHT_COUNT);
     services.flights().validateMaxDelay(maxDelaySeconds);
-    services.admission().chargeCaller(context.caller(), RequestCost.estimateBatch(requests.size()));
+    services
+        .admission()
+        .chargeCaller(
+            context.caller(), RequestCost.estimateBatch(requests.size()), context.isUrgent());
     return Futures.visitAll(requests.iterator(), this::convertFlight)
-        .thenComposeAsync(_ -> fileFlights(maxDelaySeconds, waitMillis), services.workers());
+        .thenComposeAsync(
+            _ -> fileFlights(maxDelaySeconds, waitMillis), services.workers().getExecutor(context));
   }
 
   private CompletableFuture<Boolean> convertFlight(Supplier<FlightRequest> request) {

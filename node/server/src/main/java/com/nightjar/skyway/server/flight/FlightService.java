@@ -18,10 +18,10 @@ import com.nightjar.skyway.server.read.ClearanceReader;
 import com.nightjar.skyway.server.request.ReadScheduler;
 import com.nightjar.skyway.server.request.ReplicaCalls;
 import com.nightjar.skyway.server.request.RequestContext;
+import com.nightjar.skyway.server.request.Workers;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +39,7 @@ public final class FlightService {
   private final ReplicaCalls replica;
   private final ReadScheduler scheduler;
   private final PlanService plans;
-  private final Executor workers;
+  private final Workers workers;
   private final ClearanceReader clearances;
   private final AlternativeFinder alternatives;
   private final DelayPlanner planner;
@@ -51,7 +51,7 @@ public final class FlightService {
       ReplicaCalls replica,
       ReadScheduler scheduler,
       PlanService plans,
-      Executor workers) {
+      Workers workers) {
     this.airspace = airspace;
     this.replica = replica;
     this.scheduler = scheduler;
@@ -106,7 +106,7 @@ public final class FlightService {
                   costNanos.set(System.nanoTime() - startNanos);
                   return result;
                 },
-                workers),
+                workers.getExecutor(context)),
         _ -> costNanos.get());
   }
 

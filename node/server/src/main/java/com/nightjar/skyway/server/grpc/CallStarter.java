@@ -117,12 +117,15 @@ final class CallStarter {
               request instanceof SkywayProto.FeedRequest
                   || FeedCursor.hasListingSuffix(services.config()));
           MessageContent content = new MessageContent(request, isSubmission);
-          Supplier<CompletableFuture<T>> start = () -> operation.apply(context);
+          RequestContext classified = context.withUrgency(content.isUrgent());
+          Supplier<CompletableFuture<T>> start = () -> operation.apply(classified);
           Supplier<CompletableFuture<T>> call =
               () ->
                   isInline
-                      ? services.startSmallRequest(caller, isSubmission, start, () -> start)
-                      : services.startLargeRequest(caller, isSubmission, byteCount, start);
+                      ? ApiServices.startSmallRequest(
+                          start,
+                          () -> services.startLargeRequest(classified, isSubmission, 0, start))
+                      : services.startLargeRequest(classified, isSubmission, byteCount, start);
           return services
               .refusals()
               .runOperation(

@@ -2,6 +2,7 @@ package com.nightjar.skyway.server.grpc;
 
 import com.google.protobuf.Message;
 import com.google.protobuf.Timestamp;
+import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.server.admission.RequestContent;
 import com.nightjar.skyway.server.admission.WriteSummary;
 import com.nightjar.skyway.server.grpc.v1.SkywayProto;
@@ -20,19 +21,38 @@ record MessageContent(Message message, boolean isSubmission) implements RequestC
   public boolean isUrgent() {
     return switch (message) {
       case SkywayProto.ClearanceRequest _, SkywayProto.CloseAreaRequest _ -> true;
-      case SkywayProto.SubmitRequest submit -> isUrgentPlan(submit.getPlan(), List.of());
+      case SkywayProto.SubmitRequest submit ->
+          isUrgentWrite(
+              summarizePlan(submit.getPlan()),
+              submit.getPlan().getReservationsList(),
+              "",
+              Timestamp.getDefaultInstance(),
+              Timestamp.getDefaultInstance());
       case SkywayProto.FlightRequest flight ->
           isSubmission
-              && isUrgentPlan(
-                  flight.getPlan(), listStart(flight.getCoordinates(), flight.getStart()));
+              && isUrgentWrite(
+                  summarizePlan(flight.getPlan()),
+                  flight.getPlan().getReservationsList(),
+                  flight.getCoordinates(),
+                  flight.getStart(),
+                  flight.getEnd());
       case SkywayProto.AmendRequest amend ->
           isUrgentWrite(
-              new WriteSummary(/* hasTarget= */ true, /* isEmergency= */ false)
-                  .setChangesAirspace(true),
+              new WriteSummary(
+                  /* hasTarget= */ true, /* isEmergency= */ false, /* isIntervention= */ true),
               amend.getReservationsList(),
-              listStart(amend.getCoordinates(), amend.getStart()));
+              amend.getCoordinates(),
+              amend.getStart(),
+              amend.getEnd());
       default -> false;
     };
+  }
+
+  @Override
+  public boolean isRetiming() {
+    return message instanceof SkywayProto.AmendRequest amend
+        && amend.getReservationsCount() == 0
+        && amend.getCoordinates().isEmpty();
   }
 
   @Override
@@ -61,32 +81,38 @@ record MessageContent(Message message, boolean isSubmission) implements RequestC
         .hashCode();
   }
 
-  private static boolean isUrgentPlan(SkywayProto.Plan plan, List<Instant> coordinateStarts) {
-    return isUrgentWrite(
-        new WriteSummary(plan.getReplacesCount() > 0, plan.getEmergency())
-            .setChangesAirspace(plan.getConstraintsCount() > 0 || plan.getUnlessStarted()),
-        plan.getReservationsList(),
-        coordinateStarts);
+  private static WriteSummary summarizePlan(SkywayProto.Plan plan) {
+    return new WriteSummary(
+        plan.getReplacesCount() > 0,
+        plan.getEmergency(),
+        plan.getUnlessStarted()
+            || plan.getConstraintsList().stream().anyMatch(MessageContent::isClosure));
   }
 
+  private static boolean isClosure(SkywayProto.Constraint constraint) {
+    return !constraint.hasNoiseCap() && constraint.getCapacityCap().getLimit() == 0;
+  }
+
+  /** {@code start} and {@code end} are those of {@code coordinates}, unless that is empty. */
   private static boolean isUrgentWrite(
       WriteSummary summary,
       List<SkywayProto.Reservation> reservations,
-      List<Instant> coordinateStarts) {
-    reservations.forEach(
-        reservation -> summary.addRoute(toInstant(reservation.getWindow().getStart())));
-    coordinateStarts.forEach(summary::addRoute);
+      String coordinates,
+      Timestamp start,
+      Timestamp end) {
+    for (SkywayProto.Reservation reservation : reservations) {
+      SkywayProto.Window window = reservation.getWindow();
+      summary.addRoute(convertToNanos(window.getStart()), convertToNanos(window.getEnd()));
+    }
+    if (!coordinates.isEmpty()) {
+      summary.addRoute(convertToNanos(start), convertToNanos(end));
+    }
     return summary.isUrgent(Instant.now());
   }
 
-  private static List<Instant> listStart(String coordinates, Timestamp start) {
-    return coordinates.isEmpty() ? List.of() : List.of(toInstant(start));
-  }
-
-  /** An absent or invalid time counts as the far future. */
-  private static Instant toInstant(Timestamp time) {
-    return time.getSeconds() > 0 && time.getSeconds() < Instant.MAX.getEpochSecond()
-        ? Instant.ofEpochSecond(time.getSeconds())
-        : Instant.MAX;
+  private static long convertToNanos(Timestamp time) {
+    return time.getSeconds() > 0 && time.getSeconds() < Window.MAX_UNIX_SECONDS
+        ? time.getSeconds() * Window.NANOS_PER_SECOND
+        : WriteSummary.UNKNOWN_NANOS;
   }
 }

@@ -96,6 +96,10 @@ public final class ApiServer implements AutoCloseable {
     services.admission().setFailureHandler(handler);
   }
 
+  ApiServices getServices() {
+    return services;
+  }
+
   /**
    * Stops listening, and tells clients to send no more requests. Those in progress are answered.
    */

@@ -145,7 +145,7 @@ final class Endpoints {
           services
               .configurations()
               .listViolations(context, parsePlan(request))
-              .thenApplyAsync(Endpoints::createSuccess, services.workers());
+              .thenApplyAsync(Endpoints::createSuccess, services.workers().getExecutor(context));
       case GET_ROUTING -> routeCells(request.body().parseJson(RoutingRequest::readRequest));
       case GET_CLUSTER -> layouts.getCluster();
       case GET_LAYOUTS -> layouts.getLayouts(context.caller());
@@ -156,7 +156,7 @@ final class Endpoints {
           services
               .statuses()
               .collectStatuses(request.head().getHeader(RequestHeader.AUTHORIZATION))
-              .thenApplyAsync(Endpoints::createSuccess, services.workers());
+              .thenApplyAsync(Endpoints::createSuccess, services.workers().getExecutor(context));
       case GET_USAGE -> layouts.getUsage(context.caller(), request);
       case GET_IDENTITY ->
           returnJson(ResponseJson.formatResponse(describeCaller(context.caller())));
@@ -171,7 +171,9 @@ final class Endpoints {
           runControlCall(request, context, copy -> submitStatement(copy, context));
       case GET_HEALTH -> getHealth();
       case GET_LIVENESS -> getLiveness();
-      case GET_METRICS -> CompletableFuture.supplyAsync(this::scrapeMetrics, services.workers());
+      case GET_METRICS ->
+          CompletableFuture.supplyAsync(
+              this::scrapeMetrics, services.workers().getExecutor(context));
     };
   }
 
@@ -185,7 +187,7 @@ final class Endpoints {
     return services
         .configurations()
         .getConfiguration(context, selection)
-        .thenApplyAsync(Endpoints::createSuccess, services.workers());
+        .thenApplyAsync(Endpoints::createSuccess, services.workers().getExecutor(context));
   }
 
   /** A node that cannot continue exits by itself, so any answer shows that it needs no restart. */
@@ -339,7 +341,7 @@ final class Endpoints {
         () ->
             largeResponses.createGridResponse(
                 context, services.configurations().createGrid(center, ringCount)),
-        services.workers());
+        services.workers().getExecutor(context));
   }
 
   private CompletableFuture<Response> listPlans(Request request, RequestContext context) {

@@ -32,6 +32,13 @@ record JsonContent(Request request) implements RequestContent {
     };
   }
 
+  @Override
+  public boolean isRetiming() {
+    return request.target().route() == Route.AMEND_PLAN
+        && !WriteSummary.readJson(request.body().array(), getByteCount(), /* isAmendment= */ true)
+            .hasRoute();
+  }
+
   /** Finds the first string of 15 hexadecimal digits. */
   @Override
   public long findFirstCell() {

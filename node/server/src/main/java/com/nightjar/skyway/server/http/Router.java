@@ -203,7 +203,8 @@ final class Router {
     String path = decodeTarget(head.target()).path();
     if (method.equals(HttpMethod.GET.name()) && ConsoleFiles.matchesPath(path)) {
       return CompletableFuture.supplyAsync(
-          () -> consoleFiles.createResponse(path), services.workers());
+          () -> consoleFiles.createResponse(path),
+          services.workers().getExecutor(BufferBudget.TOKENLESS_ACCOUNT));
     }
     return CompletableFuture.completedFuture(refuseUnknownRoute(method, path));
   }
@@ -317,19 +318,8 @@ final class Router {
         () -> {
           trace.recordAdmission();
           return isInline
-              ? services.startSmallRequest(
-                  context.caller(),
-                  trace.isSubmission(),
-                  () -> endpoints.callEndpoint(retained, context),
-                  () -> {
-                    Request detached = retained.detachBody();
-                    return () -> endpoints.callEndpoint(detached, context);
-                  })
-              : services.startLargeRequest(
-                  context.caller(),
-                  trace.isSubmission(),
-                  requiresAdmission ? byteCount : 0,
-                  () -> endpoints.callEndpoint(retained, context));
+              ? startSmallRequest(retained, context)
+              : startLargeRequest(retained, context, requiresAdmission ? byteCount : 0);
         };
     return isAdmitted
         ? call.get()
@@ -341,6 +331,31 @@ final class Router {
                 context.executor(),
                 call,
                 refusal -> CompletableFuture.completedFuture(Response.createRefusal(refusal)));
+  }
+
+  /** The usual plan gets its urgency from {@code PlanService}, which saves a scan of its body. */
+  private CompletableFuture<Response> startSmallRequest(Request request, RequestContext context) {
+    RequestContext classified =
+        request.target().route() == Route.SUBMIT_PLAN ? context : applyUrgency(request, context);
+    return ApiServices.startSmallRequest(
+        () -> endpoints.callEndpoint(request, classified),
+        () -> startLargeRequest(request.detachBody(), context, 0));
+  }
+
+  private CompletableFuture<Response> startLargeRequest(
+      Request request, RequestContext context, int chargedByteCount) {
+    RequestContext classified = applyUrgency(request, context);
+    return services.startLargeRequest(
+        classified,
+        request.target().route().isSubmission(),
+        chargedByteCount,
+        () -> endpoints.callEndpoint(request, classified));
+  }
+
+  /** Monitoring and control are urgent too. */
+  private static RequestContext applyUrgency(Request request, RequestContext context) {
+    return context.withUrgency(
+        !request.target().route().requiresAdmission() || new JsonContent(request).isUrgent());
   }
 
   private static QueryStringDecoder decodeTarget(String uri) {

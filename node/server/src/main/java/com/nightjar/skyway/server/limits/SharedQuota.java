@@ -22,23 +22,30 @@ public final class SharedQuota {
 
   private final String description;
   private final long limit;
-  private final long reserve;
+  private final long maxLargeTotal;
+  private final long maxTotal;
   private final Map<String, Share> shareByAccount = new HashMap<>();
   private long totalAmount;
 
   public SharedQuota(String description, long limit) {
-    this(description, limit, 0);
+    this(description, limit, limit, limit);
   }
 
-  private SharedQuota(String description, long limit, long reserve) {
-    this.reserve = reserve;
+  private SharedQuota(String description, long limit, long maxLargeTotal, long maxTotal) {
+    this.maxLargeTotal = maxLargeTotal;
+    this.maxTotal = maxTotal;
     this.description = description;
     this.limit = limit;
   }
 
   /** Keeps the last quarter for accounts that hold little, so that a few cannot take everything. */
   public static SharedQuota createWithReserve(String description, long limit) {
-    return new SharedQuota(description, limit, limit / RESERVE_DIVISOR);
+    return new SharedQuota(description, limit, limit - limit / RESERVE_DIVISOR, limit);
+  }
+
+  /** Lets accounts that hold little exceed {@code limit} by a quarter. */
+  public static SharedQuota createWithExtraReserve(String description, long limit) {
+    return new SharedQuota(description, limit, limit, limit + limit / RESERVE_DIVISOR);
   }
 
   /**
@@ -64,8 +71,8 @@ public final class SharedQuota {
   synchronized @Nullable Runnable tryReserveAmount(String account, long amount, long exemptAmount) {
     Share known = shareByAccount.get(account);
     long heldAmount = (known == null ? 0 : known.amount) - exemptAmount;
-    long maxTotal = heldAmount < limit / SMALL_SHARE_DIVISOR ? limit : limit - reserve;
-    if (totalAmount - exemptAmount + amount > maxTotal || heldAmount >= limit / 2) {
+    long permittedTotal = heldAmount < limit / SMALL_SHARE_DIVISOR ? maxTotal : maxLargeTotal;
+    if (totalAmount - exemptAmount + amount > permittedTotal || heldAmount >= limit / 2) {
       return null;
     }
     Share share = known == null ? shareByAccount.computeIfAbsent(account, _ -> new Share()) : known;

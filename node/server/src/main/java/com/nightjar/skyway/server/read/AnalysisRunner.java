@@ -15,7 +15,7 @@ import java.util.function.Supplier;
  */
 public final class AnalysisRunner {
   /** The reads of an analysis are steps of the request's own account, which must stay free. */
-  private static final String ACCOUNT_PREFIX = "\0analysis ";
+  private static final String PURPOSE = "analysis";
 
   /** A long analysis delays the account's next one by no more than this much work. */
   private static final long MAX_COST_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -39,7 +39,7 @@ public final class AnalysisRunner {
       Function<I, T> analyzeInput) {
     AtomicLong costNanos = new AtomicLong();
     return scheduler.runStep(
-        ACCOUNT_PREFIX + context.account(),
+        context.getSubaccount(PURPOSE),
         /* isContinuation= */ false,
         () -> {
           context.requireOpen();

@@ -3,6 +3,7 @@ package com.nightjar.skyway.server.request;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.replica.ReplicaService;
 import com.nightjar.skyway.replica.TimeAgreement;
+import com.nightjar.skyway.server.scheduling.PeriodicTask;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -21,9 +22,7 @@ public final class DeadlineService implements AutoCloseable {
 
   public DeadlineService(ReplicaService replica) {
     this.replica = replica;
-    var _ =
-        pollingThread.scheduleWithFixedDelay(
-            pauses::pollClock, 0, PauseDetector.POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+    PeriodicTask.startTask(pollingThread, PauseDetector.POLL_INTERVAL, pauses::pollClock);
   }
 
   /** Parses the value of {@code Skyway-Deadline}, which is null if the request has none. */

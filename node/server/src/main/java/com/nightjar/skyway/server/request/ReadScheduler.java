@@ -17,8 +17,9 @@ import java.util.function.ToLongFunction;
 
 /**
  * Runs the steps of heavy reads, one at a time for each account, and delays an account in
- * proportion to the work that its steps caused. An idle node delays nobody. It is thread-safe: all
- * state belongs to one thread. See journal/read-path.md.
+ * proportion to the work that its steps caused. An idle node delays nobody. Urgent accounts have a
+ * thread and shares of their own. It is thread-safe: each account's state belongs to its thread.
+ * See journal/read-path.md.
  */
 public final class ReadScheduler {
   /** The account of work that the node's write rate bounds. It is never delayed. */
@@ -43,18 +44,25 @@ public final class ReadScheduler {
 
   private static final int MAX_QUEUED_STEP_COUNT = 4096;
 
-  private final ScheduledExecutorService thread;
+  private final Lane ordinaryLane;
+  private final Lane urgentLane;
   private final LongSupplier clock;
   private final DoubleSupplier getPlanRate;
-  private final Map<String, Account> accountByName = new HashMap<>();
 
-  /** The accounts that were delayed since their queue was last empty. */
-  private final Set<Account> delayedAccounts = new HashSet<>();
-
-  /** {@code thread} is one thread, and {@code clock} gives its time in nanoseconds. */
+  /** Runs all accounts on {@code thread}. */
   public ReadScheduler(
       ScheduledExecutorService thread, LongSupplier clock, DoubleSupplier getPlanRate) {
-    this.thread = thread;
+    this(thread, thread, clock, getPlanRate);
+  }
+
+  /** Each executor is one thread, and {@code clock} gives their time in nanoseconds. */
+  public ReadScheduler(
+      ScheduledExecutorService thread,
+      ScheduledExecutorService urgentThread,
+      LongSupplier clock,
+      DoubleSupplier getPlanRate) {
+    ordinaryLane = new Lane(thread);
+    urgentLane = new Lane(urgentThread);
     this.clock = clock;
     this.getPlanRate = getPlanRate;
   }
@@ -81,14 +89,31 @@ public final class ReadScheduler {
       Supplier<CompletableFuture<T>> start,
       ToLongFunction<T> getCostNanos) {
     Step<T> step = new Step<>(start, getCostNanos, new CompletableFuture<>());
-    thread.execute(() ->
-        accountByName.computeIfAbsent(accountName, Account::new).addStep(step, isContinuation));
+    Lane lane = RequestContext.isUrgentAccount(accountName) ? urgentLane : ordinaryLane;
+    lane.thread.execute(() -> lane.getAccount(accountName).addStep(step, isContinuation));
     return step.result();
   }
 
-  private double getShare() {
-    return Math.clamp(FULL_SHARE_PLAN_RATE / getPlanRate.getAsDouble(), MIN_SHARE, 1)
-        * Math.min(1, SHARE_COUNT / delayedAccounts.size());
+  /** One thread and its accounts. */
+  private final class Lane {
+    final ScheduledExecutorService thread;
+    final Map<String, Account> accountByName = new HashMap<>();
+
+    /** The accounts that were delayed since their queue was last empty. */
+    final Set<Account> delayedAccounts = new HashSet<>();
+
+    Lane(ScheduledExecutorService thread) {
+      this.thread = thread;
+    }
+
+    Account getAccount(String accountName) {
+      return accountByName.computeIfAbsent(accountName, name -> new Account(name, this));
+    }
+
+    double getShare() {
+      return Math.clamp(FULL_SHARE_PLAN_RATE / getPlanRate.getAsDouble(), MIN_SHARE, 1)
+          * Math.min(1, SHARE_COUNT / delayedAccounts.size());
+    }
   }
 
   private record Step<T>(
@@ -98,13 +123,17 @@ public final class ReadScheduler {
 
   private final class Account {
     private final String name;
+    private final Lane lane;
+    private final ScheduledExecutorService thread;
     private final ArrayDeque<Step<?>> continuations = new ArrayDeque<>();
     private final ArrayDeque<Step<?>> newSteps = new ArrayDeque<>();
     private boolean isBusy;
     private long dueNanos = clock.getAsLong() - BURST_NANOS;
 
-    Account(String name) {
+    Account(String name, Lane lane) {
       this.name = name;
+      this.lane = lane;
+      thread = lane.thread;
       scheduleRemoval();
     }
 
@@ -128,12 +157,12 @@ public final class ReadScheduler {
       isBusy = !continuations.isEmpty() || !newSteps.isEmpty();
       long delayNanos = dueNanos - clock.getAsLong();
       if (isBusy && delayNanos > 0 && !name.equals(NODE_ACCOUNT)) {
-        delayedAccounts.add(this);
+        lane.delayedAccounts.add(this);
         var _ = thread.schedule(this::startNextStep, delayNanos, TimeUnit.NANOSECONDS);
       } else if (isBusy) {
         startStep((continuations.isEmpty() ? newSteps : continuations).remove());
       } else {
-        delayedAccounts.remove(this);
+        lane.delayedAccounts.remove(this);
       }
     }
 
@@ -163,7 +192,7 @@ public final class ReadScheduler {
     private void chargeWork(long workNanos) {
       dueNanos =
           Math.max(dueNanos, clock.getAsLong() - BURST_NANOS)
-              + (long) ((double) workNanos / getShare());
+              + (long) ((double) workNanos / lane.getShare());
     }
 
     private void scheduleRemoval() {
@@ -173,7 +202,7 @@ public final class ReadScheduler {
                 if (isBusy || dueNanos > clock.getAsLong() - BURST_NANOS) {
                   scheduleRemoval();
                 } else {
-                  accountByName.remove(name);
+                  lane.accountByName.remove(name);
                 }
               },
               10,

@@ -54,7 +54,7 @@ public final class ReplicaCalls {
   /** All accounts share the thread, so a visitor that takes longer continues in a further step. */
   private static final long MAX_VISIT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  /** An HTTP/1.1 client can leave unnoticed, so its queries of an engine expire after this wait. */
+  /** An HTTP/1.1 client can leave unnoticed, so its queries expire after this wait. */
   private static final long MAX_QUEUE_SECONDS = 30;
 
   /** The assumed cost of a query that is too small to report one. */
@@ -473,9 +473,9 @@ public final class ReplicaCalls {
   }
 
   /**
-   * Runs {@code call} in the account's turn, unless it starts a request whose client has left. An
-   * engine may wait seconds for a verdict, so such a query takes the turn only to start and to pay.
-   * In between, it holds up only the account's queries of its kind.
+   * Runs {@code call} in the account's turn, unless its client has left. A write that has begun
+   * goes on. An engine may wait seconds for a verdict, so such a query takes the turn only to start
+   * and to pay. In between, it holds up only the account's queries of its kind.
    */
   private <T> CompletableFuture<T> scheduleCall(
       RequestContext context,
@@ -484,10 +484,14 @@ public final class ReplicaCalls {
       Supplier<CompletableFuture<T>> call,
       ToLongFunction<T> getCostNanos) {
     String account = context.account();
+    long queuedNanos = System.nanoTime();
     Supplier<CompletableFuture<T>> start =
         () -> {
           if (!isContinuation) {
             context.requireOpen();
+            requireRecent(account, queuedNanos);
+          } else if (context.write() == null) {
+            context.requireClient();
           }
           return call.get();
         };
@@ -498,27 +502,16 @@ public final class ReplicaCalls {
         query instanceof Query.ActivePlans area
             ? area.selection().name()
             : query.getClass().getSimpleName();
-    long queuedNanos = System.nanoTime();
-    Supplier<CompletableFuture<T>> startIfRecent =
-        () -> {
-          if (!isContinuation
-              && System.nanoTime() - queuedNanos > TimeUnit.SECONDS.toNanos(MAX_QUEUE_SECONDS)) {
-            throw new RequestException(
-                ErrorCode.OVERLOADED,
-                "the read waited over %d s behind the operator's other reads"
-                    .formatted(MAX_QUEUE_SECONDS));
-          }
-          return start.get();
-        };
+
     return scheduler.runStep(
-        "\0" + kind + " " + account,
+        context.getSubaccount(kind),
         isContinuation,
         () ->
             scheduler
                 .runStep(
                     account,
                     isContinuation,
-                    () -> CompletableFuture.completedFuture(startIfRecent.get()),
+                    () -> CompletableFuture.completedFuture(start.get()),
                     _ -> 0)
                 .thenCompose(Function.identity())
                 .thenCompose(result ->
@@ -528,6 +521,16 @@ public final class ReplicaCalls {
                         () -> CompletableFuture.completedFuture(result),
                         getCostNanos)),
         _ -> 0);
+  }
+
+  private static void requireRecent(String account, long queuedNanos) {
+    if (System.nanoTime() - queuedNanos > TimeUnit.SECONDS.toNanos(MAX_QUEUE_SECONDS)
+        && !account.equals(ReadScheduler.NODE_ACCOUNT)) {
+      throw new RequestException(
+          ErrorCode.OVERLOADED,
+          "the read waited over %d s behind the operator's other reads"
+              .formatted(MAX_QUEUE_SECONDS));
+    }
   }
 
   private <T> CompletableFuture<ReadResult<T>> callReplica(

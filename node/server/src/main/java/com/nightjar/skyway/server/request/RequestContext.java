@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param session the session token, or {@link Positions#ORIGIN}
  * @param executor runs the short steps that follow the replica's answer, which must not run on the
  *     replica's thread. It rejects no task
- * @param account the share of the {@link ReadScheduler} that pays for the request. Only the names
- *     of internal accounts contain NUL
+ * @param account pays for the request in every queue and budget. An operator has one for its urgent
+ *     requests, and one for the others. Only the name of the latter has no NUL
  * @param arrivalNanos the {@link System#nanoTime} at which the request arrived
  * @param responseLease holds the memory of the answer, and is closed once that is sent or the
  *     client has left. It is null for work without a client
@@ -36,6 +36,14 @@ public record RequestContext(
     BufferBudget.@Nullable Lease responseLease,
     boolean isResent,
     @Nullable WriteAttempt write) {
+
+  /**
+   * The share of an urgent account or flow, relative to an ordinary one. With a strict priority,
+   * one operator's flood of clearances could stop all new flights.
+   */
+  public static final int URGENT_WEIGHT = 16;
+
+  private static final String URGENT_PREFIX = "\0urgent ";
 
   /** Creates the context of a read that starts now. A write needs {@link #createStep}. */
   public RequestContext(
@@ -84,6 +92,39 @@ public record RequestContext(
 
   public static String getAccount(Caller caller) {
     return Objects.requireNonNullElse(caller.operator(), "").replace('\0', ' ');
+  }
+
+  static String getUrgentAccount(String account) {
+    return URGENT_PREFIX + account;
+  }
+
+  static boolean isUrgentAccount(String account) {
+    return account.startsWith(URGENT_PREFIX);
+  }
+
+  /** Returns an account that has its own queue for {@code purpose}, and the request's urgency. */
+  public String getSubaccount(String purpose) {
+    return account + "\0" + purpose;
+  }
+
+  public boolean isUrgent() {
+    return isUrgentAccount(account);
+  }
+
+  /** Moves the request to the urgent or the ordinary account of its operator. */
+  public RequestContext withUrgency(boolean isUrgent) {
+    return isUrgent == isUrgent()
+        ? this
+        : new RequestContext(
+            caller,
+            session,
+            executor,
+            consistency,
+            isUrgent ? getUrgentAccount(account) : account.substring(URGENT_PREFIX.length()),
+            arrivalNanos,
+            responseLease,
+            isResent,
+            write);
   }
 
   public RequestContext withConsistency(Consistency newConsistency) {
@@ -175,11 +216,16 @@ public record RequestContext(
     }
   }
 
-  /** Ends a read whose client has left or has lost its access. */
-  public void requireOpen() {
+  /** Ends a request whose client has left. */
+  public void requireClient() {
     if (responseLease != null) {
       responseLease.requireOpen();
     }
+  }
+
+  /** Ends a request whose client has left or has lost its access. */
+  public void requireOpen() {
+    requireClient();
     caller.accessCheck().run();
   }
 

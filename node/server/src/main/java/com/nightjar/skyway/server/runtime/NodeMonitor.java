@@ -5,6 +5,7 @@ import com.nightjar.skyway.model.ClusterVersion;
 import com.nightjar.skyway.replica.MemoryLevel;
 import com.nightjar.skyway.server.cluster.ReloadableSslContext;
 import com.nightjar.skyway.server.cluster.SecurityFiles;
+import com.nightjar.skyway.server.scheduling.PeriodicTask;
 import com.nightjar.skyway.server.transport.PeerListener;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -16,8 +17,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.slf4j.event.Level;
@@ -68,10 +67,6 @@ final class NodeMonitor implements AutoCloseable {
           GenerationRuntime current = generations.getCurrent();
           statusLogger.logChanges(current.getService().getStatus(), current.getLayout().topology());
         });
-  }
-
-  private interface Check {
-    void runCheck() throws IOException;
   }
 
   PrometheusMeterRegistry getRegistry() {
@@ -193,25 +188,9 @@ final class NodeMonitor implements AutoCloseable {
         });
   }
 
-  /**
-   * An exception is logged when it first occurs. An error would end the repetition, so it is fatal.
-   */
-  private void repeatCheck(ScheduledExecutorService thread, Duration interval, Check check) {
-    AtomicBoolean hasFailed = new AtomicBoolean();
-    Runnable task =
-        () -> {
-          try {
-            check.runCheck();
-            hasFailed.set(false);
-          } catch (IOException | RuntimeException exception) {
-            if (!hasFailed.getAndSet(true)) {
-              settings.logger().warn("a periodic check failed", exception);
-            }
-          } catch (Error error) {
-            failure.uncaughtException(Thread.currentThread(), error);
-          }
-        };
-    var _ = thread.scheduleWithFixedDelay(task, 0, interval.toMillis(), TimeUnit.MILLISECONDS);
+  /** An error is fatal. */
+  private void repeatCheck(ScheduledExecutorService thread, Duration interval, PeriodicTask check) {
+    PeriodicTask.startTask(thread, interval, check, settings.logger(), failure);
   }
 
   private static ScheduledExecutorService createThread(String name) {

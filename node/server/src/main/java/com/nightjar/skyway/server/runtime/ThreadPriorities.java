@@ -1,11 +1,12 @@
 package com.nightjar.skyway.server.runtime;
 
+import com.nightjar.skyway.server.scheduling.PeriodicTask;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.slf4j.LoggerFactory;
 
@@ -36,11 +37,11 @@ public final class ThreadPriorities {
 
   /** Starts a daemon thread that repeats {@link #setPriorities}. */
   public static void startScanning() {
-    var _ =
+    PeriodicTask.startTask(
         Executors.newSingleThreadScheduledExecutor(
-                Thread.ofPlatform().name("priorities").daemon().factory())
-            .scheduleWithFixedDelay(
-                ThreadPriorities::setPriorities, 0, SCAN_INTERVAL_SECONDS, TimeUnit.SECONDS);
+            Thread.ofPlatform().name("priorities").daemon().factory()),
+        Duration.ofSeconds(SCAN_INTERVAL_SECONDS),
+        ThreadPriorities::setPriorities);
   }
 
   /** Handles the thread of {@code task}, a directory under /proc. */

@@ -2,6 +2,8 @@ package com.nightjar.skyway.server.service;
 
 import com.nightjar.skyway.api.CellExpander;
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.replica.ReplicaService;
 import com.nightjar.skyway.server.admin.NodeRecoveryService;
 import com.nightjar.skyway.server.admin.PlanRateMeter;
@@ -34,10 +36,11 @@ import com.nightjar.skyway.server.request.RefusalGuard;
 import com.nightjar.skyway.server.request.ReplicaCalls;
 import com.nightjar.skyway.server.request.RequestContext;
 import com.nightjar.skyway.server.request.WorkerPool;
+import com.nightjar.skyway.server.scheduling.PeriodicTask;
 import com.nightjar.skyway.server.security.ApiSecurity;
 import com.nightjar.skyway.server.security.Authenticator;
-import com.nightjar.skyway.server.security.Caller;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Queue;
@@ -45,7 +48,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -77,6 +80,7 @@ public record ApiServices(
     ResponseBudget responseBudget,
     ReadScheduler scheduler,
     ScheduledExecutorService schedulerThread,
+    ScheduledExecutorService urgentSchedulerThread,
     WorkerPool workers,
     WorkerPool analysisWorkers,
     WorkerPool securityWorkers,
@@ -86,7 +90,8 @@ public record ApiServices(
   /** A request larger than this is parsed and validated on the workers. */
   public static final int MAX_INLINE_REQUEST_BYTES = RequestCost.MAX_INLINE_BYTES;
 
-  private static final long QUOTA_POLL_INTERVAL_MILLIS = 100;
+  private static final Duration QUOTA_POLL_INTERVAL = Duration.ofMillis(100);
+  private static final Duration MAX_PARSING_WAIT = Duration.ofSeconds(8);
 
   /** Ends the parsing of a request on an event loop, before the request has any effect. */
   private static final class DeferredExpansionException extends RuntimeException {
@@ -101,14 +106,13 @@ public record ApiServices(
       ApiConfig config, ReplicaService replica, MeterRegistry registry) {
     Supplier<Airspace> airspace = config.layouts()::getAirspace;
     ApiSecurity security = config.security();
-    ScheduledExecutorService schedulerThread =
-        Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("api-reader").daemon().factory());
+    ScheduledExecutorService schedulerThread = createThread("api-reader");
+    ScheduledExecutorService urgentSchedulerThread = createThread("api-urgent");
     PlanRateMeter meter = new PlanRateMeter(replica);
-    var _ =
-        schedulerThread.scheduleWithFixedDelay(
-            meter::takeSample, 0, PlanRateMeter.INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
-    ReadScheduler scheduler = new ReadScheduler(schedulerThread, System::nanoTime, meter::getRate);
+    PeriodicTask.startTask(
+        schedulerThread, Duration.ofMillis(PlanRateMeter.INTERVAL_MILLIS), meter::takeSample);
+    ReadScheduler scheduler =
+        new ReadScheduler(schedulerThread, urgentSchedulerThread, System::nanoTime, meter::getRate);
     ReplicaCalls calls = new ReplicaCalls(replica, airspace.get(), scheduler);
     WorkerPool workers = new WorkerPool("skyway-api-worker");
     WorkerPool securityWorkers = new WorkerPool("skyway-api-security");
@@ -117,12 +121,10 @@ public record ApiServices(
     AnalysisRunner analyses = new AnalysisRunner(scheduler, analysisWorkers);
     BufferBudget bufferBudget = new BufferBudget();
     AdmissionGate admission = new AdmissionGate(registry);
-    var _ =
-        schedulerThread.scheduleWithFixedDelay(
-            () -> admission.applyConfiguration(replica.getConfiguration()),
-            0,
-            QUOTA_POLL_INTERVAL_MILLIS,
-            TimeUnit.MILLISECONDS);
+    PeriodicTask.startTask(
+        schedulerThread,
+        QUOTA_POLL_INTERVAL,
+        () -> admission.applyConfiguration(replica.getConfiguration()));
     ConfigurationService configurations =
         new ConfigurationService(config.layouts(), security, replica, calls, workers);
     SalvageGuard salvage = new SalvageGuard(config, replica, calls);
@@ -188,6 +190,7 @@ public record ApiServices(
         new ResponseBudget(bufferBudget),
         scheduler,
         schedulerThread,
+        urgentSchedulerThread,
         workers,
         analysisWorkers,
         securityWorkers,
@@ -196,13 +199,10 @@ public record ApiServices(
 
   /**
    * Starts a request of up to {@link #MAX_INLINE_REQUEST_BYTES} on this event loop. If its parsing
-   * reaches an H3 parent, the result of {@code detachOperation} starts it again on the workers.
+   * reaches an H3 parent, {@code restartAsLarge} calls {@link #startLargeRequest} instead.
    */
-  public <T> CompletableFuture<T> startSmallRequest(
-      Caller caller,
-      boolean isSubmission,
-      Supplier<CompletableFuture<T>> operation,
-      Supplier<Supplier<CompletableFuture<T>>> detachOperation) {
+  public static <T> CompletableFuture<T> startSmallRequest(
+      Supplier<CompletableFuture<T>> operation, Supplier<CompletableFuture<T>> restartAsLarge) {
     try {
       return CellExpander.observeExpansions(
           _ -> {
@@ -210,7 +210,7 @@ public record ApiServices(
           },
           operation);
     } catch (DeferredExpansionException _) {
-      return startLargeRequest(caller, isSubmission, 0, detachOperation.get());
+      return restartAsLarge.get();
     }
   }
 
@@ -219,26 +219,40 @@ public record ApiServices(
    * what admission has charged for. The cells under its H3 parents are reserved until it ends.
    */
   public <T> CompletableFuture<T> startLargeRequest(
-      Caller caller,
+      RequestContext context,
       boolean isSubmission,
       int byteCount,
       Supplier<CompletableFuture<T>> operation) {
     Queue<Runnable> releases = new ConcurrentLinkedQueue<>();
     LongConsumer chargeExpansion =
         cellCount -> {
-          releases.add(bufferBudget.reserveExpansion(RequestContext.getAccount(caller), cellCount));
-          admission.chargeExpansion(caller, cellCount, isSubmission);
+          releases.add(bufferBudget.reserveExpansion(context.account(), cellCount));
+          admission.chargeExpansion(context.caller(), cellCount, isSubmission, context.isUrgent());
         };
+    long queuedNanos = System.nanoTime();
+    CompletableFuture<CompletableFuture<T>> parsing =
+        CompletableFuture.allOf()
+            .thenApplyAsync(
+                _ -> {
+                  context.requireClient();
+                  requireShortWait(queuedNanos);
+                  return CellExpander.observeExpansions(chargeExpansion, operation);
+                },
+                workers.getExecutor(context));
     CompletableFuture<T> result =
-        workers.startOperation(() -> {
-          try {
-            return CellExpander.observeExpansions(chargeExpansion, operation);
-          } finally {
-            admission.finishParsing(caller, byteCount);
-          }
-        });
-    var _ = result.whenComplete((_, _) -> releases.forEach(Runnable::run));
-    return result;
+        parsing
+            .whenComplete((_, _) -> admission.finishParsing(context.caller(), byteCount))
+            .thenCompose(Function.identity());
+    return result.whenComplete((_, _) -> releases.forEach(Runnable::run));
+  }
+
+  private static void requireShortWait(long queuedNanos) {
+    if (System.nanoTime() - queuedNanos > MAX_PARSING_WAIT.toNanos()) {
+      throw new RequestException(
+          ErrorCode.OVERLOADED,
+          "the request waited over %d s behind the operator's other large requests; nothing is saved"
+              .formatted(MAX_PARSING_WAIT.toSeconds()));
+    }
   }
 
   @Override
@@ -247,10 +261,16 @@ public record ApiServices(
     usage.close();
     deadlines.close();
     schedulerThread.shutdownNow();
+    urgentSchedulerThread.shutdownNow();
     workers.close();
     analysisWorkers.close();
     securityWorkers.close();
     issuerWorkers.close();
+  }
+
+  private static ScheduledExecutorService createThread(String name) {
+    return Executors.newSingleThreadScheduledExecutor(
+        Thread.ofPlatform().name(name).daemon().factory());
   }
 
   private static @Nullable Instant findConfirmedTime(ReplicaService replica) {

@@ -299,7 +299,7 @@ final class AdmissionPolicyTest {
         millis -> {
           sendRush(millis <= 4_000 ? 80 : 1);
           if (millis == 4_000) {
-            policy.chargeOperator(operator, estimatedCost, operator.equals("authority"));
+            policy.chargeOperator(operator, estimatedCost, operator.equals("authority"), false);
           }
         });
     assertThat(requests.stream().filter(request -> request.arrivalMillis > 5_000))
@@ -315,7 +315,7 @@ final class AdmissionPolicyTest {
         millis -> {
           if (millis == 1_000) {
             sendRequest(operator, 1);
-            policy.chargeOperator(operator, 126_000, operator.equals("authority"));
+            policy.chargeOperator(operator, 126_000, operator.equals("authority"), false);
           } else if (millis == 1_001) {
             sendRequest(operator, 1);
           }
@@ -330,7 +330,7 @@ final class AdmissionPolicyTest {
         millis -> {
           sendRush(80);
           if (millis == 4_000) {
-            policy.chargeOperator("authority", 25_000, true);
+            policy.chargeOperator("authority", 25_000, true, false);
           } else if (millis >= 6_000 && millis < 8_000 && millis % 100 == 0) {
             sendRequest("authority", 1);
           }
@@ -350,6 +350,56 @@ final class AdmissionPolicyTest {
           }
         });
     assertThat(delaysMicros).allMatch(delayMicros -> delayMicros < 8_000_000);
+  }
+
+  @Test
+  void startsSmallOperatorAtOnceBesideOperatorsWithLargePlans() {
+    runLoad(
+        25_000,
+        millis -> {
+          if (millis % 25 == 0) {
+            sendRequest("city-" + millis / 25 % 8, 100 * CAPACITY_PER_MILLI);
+          }
+          if (millis % 125 == 0) {
+            sendRequest("small", 1);
+          }
+        });
+    assertThat(requests)
+        .filteredOn(request -> request.operator.equals("small"))
+        .allMatch(
+            request -> request.isStarted() && request.startMillis < request.arrivalMillis + 50);
+  }
+
+  @Test
+  void startsUrgentRequestAtOnceAfterCostlyPlanOfItsOperator() {
+    runLoad(
+        2_000,
+        millis -> {
+          if (millis == 1_000) {
+            sendRequest("acme", 1);
+            policy.chargeOperator("acme", 126_000, false, false);
+          } else if (millis == 1_001) {
+            sendRequest("acme", 1, new TestContent(UNIT_COST_BYTES, true, true, 0, 0));
+          }
+        });
+    assertThat(requests.getLast().startMillis).isEqualTo(1_001);
+  }
+
+  @Test
+  void limitsOperatorWhoseCostIsKnownOnlyFromItsVerdicts() {
+    runLoad(
+        20_000,
+        millis -> {
+          sendRequest("hub", 1);
+          requests.stream()
+              .skip(Math.max(0, requests.size() - 10_000))
+              .filter(request -> request.isStarted() && request.startMillis == millis - 100)
+              .forEach(_ -> {
+                backlog += 100;
+                policy.chargeOperator("hub", 100, false, false);
+              });
+        });
+    assertThat(delaysMicros.subList(5_000, 20_000)).allMatch(delayMicros -> delayMicros < 100_000);
   }
 
   private void runLoad(int durationMillis, IntConsumer sender) {
@@ -438,7 +488,7 @@ final class AdmissionPolicyTest {
     void startRequest() {
       startMillis = nowMillis;
       if (isUrgent && operator.startsWith(DUMMY_PREFIX)) {
-        nextStepTasks.add(() -> policy.revokePriority(operator));
+        nextStepTasks.add(() -> policy.revokePriority(operator, false));
       }
       latencyMillis = nowMillis - arrivalMillis + (backlog + cost) / CAPACITY_PER_MILLI;
       if (byteCount > RequestCost.MAX_INLINE_BYTES) {
@@ -451,7 +501,10 @@ final class AdmissionPolicyTest {
     void finishParsing() {
       backlog += cost;
       policy.chargeOperator(
-          operator, cost - RequestCost.estimateRequest(byteCount), operator.equals("authority"));
+          operator,
+          cost - RequestCost.estimateRequest(byteCount),
+          operator.equals("authority"),
+          false);
       policy.finishParsing(operator, byteCount);
     }
 

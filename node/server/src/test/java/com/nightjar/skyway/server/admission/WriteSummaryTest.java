@@ -19,6 +19,9 @@ final class WriteSummaryTest {
           true  | false | {"replaces": ["a"], "unless_started": true}
           false | false | {"replaces": ["a"], "constraints": []}
           true  | false | {"reservations": [{"start": LATER}], "emergency": true}
+          false | false | {"constraints": [{"type": "noise_cap", "limit_db": 0}]}
+          false | false | {"reservations": [{"start": NOW}, {"start": "2027-01-07T18:00:00Z"}], "replaces": ["a"]}
+          false | true  | {"reservations": [{"start": NOW, "end": "2027-01-07T18:00:00Z"}]}
           true  | false | {"reservations": [{"start": LATER}, {"start": NOW}], "replaces": ["a"]}
           true  | false | {"plan": {"emergency": true}, "coordinates": {}}
           true  | true  | {"shift_seconds": 60}

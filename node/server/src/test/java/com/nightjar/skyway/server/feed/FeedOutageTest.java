@@ -75,7 +75,7 @@ class FeedOutageTest {
           () -> TestServer.AIRSPACE,
           new ReplicaCalls(createProxy(), TestServer.AIRSPACE, scheduler),
           scheduler,
-          thread,
+          _ -> thread,
           () -> new Lineage(new UUID(0, 0), List.of()));
   private volatile Fault fault = (_, _, _) -> false;
   private final PlanId flight =

@@ -35,7 +35,7 @@ class FeedServiceTest {
           () -> TestServer.AIRSPACE,
           new ReplicaCalls(new ListingReplica(this::answerListing), TestServer.AIRSPACE, scheduler),
           scheduler,
-          thread,
+          _ -> thread,
           () -> new Lineage(new UUID(0, 0), List.of()));
   private final List<Long> replayedPositions = new CopyOnWriteArrayList<>();
   private final CompletableFuture<Boolean> storeResponse = new CompletableFuture<>();

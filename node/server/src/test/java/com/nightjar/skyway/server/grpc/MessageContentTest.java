@@ -26,6 +26,9 @@ final class MessageContentTest {
           false | submit | {"replaces": ["a"]} | plan { replaces: "a" }
           true  | submit | {"replaces": ["a"], "unless_started": true} | plan { replaces: "a" unless_started: true }
           true  | submit | {"constraints": [{}]} | plan { constraints {} }
+          true  | submit | {"constraints": [{"limit": 0}]} | plan { constraints { capacity_cap { limit: 0 } } }
+          false | submit | {"constraints": [{"limit": 1}]} | plan { constraints { capacity_cap { limit: 1 } } }
+          false | submit | {"constraints": [{"limit_db": 0}]} | plan { constraints { noise_cap { limit_db: 0 } } }
           false | submit | {"constraints": [{}], "reservations": [{"start": NOW}]} | plan { constraints {} reservations { CELLS window { start NOW } } }
           false | flight | {"plan": {"reservations": [{"start": NOW}]}} | plan { reservations { CELLS window { start NOW } } }
           true  | flight | {"plan": {"replaces": ["a"]}, "coordinates": {}, "start": NOW} | plan { replaces: "a" } coordinates: "{}" start NOW

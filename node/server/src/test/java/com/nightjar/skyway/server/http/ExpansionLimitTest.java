@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.nightjar.skyway.api.CellExpander;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Cells;
+import com.nightjar.skyway.server.request.RequestContext;
 import com.nightjar.skyway.server.security.Caller;
 import com.nightjar.skyway.server.security.Scope;
 import com.nightjar.skyway.server.service.ApiServices;
@@ -48,7 +49,11 @@ final class ExpansionLimitTest {
     CompletableFuture<CellSet> cells = new CompletableFuture<>();
     CompletableFuture<String> request =
         services.startLargeRequest(
-            new Caller(operator, Set.of(Scope.PLANS), Instant.MAX),
+            new RequestContext(
+                new Caller(operator, Set.of(Scope.PLANS), Instant.MAX),
+                0,
+                Runnable::run,
+                System.nanoTime()),
             false,
             0,
             () -> {

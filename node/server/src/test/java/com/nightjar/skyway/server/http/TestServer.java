@@ -185,6 +185,10 @@ public final class TestServer implements AutoCloseable {
                     .withPreemptionTargets(List.of(new PlanId(1, 2, 3)))));
   }
 
+  ApiServices getServices() {
+    return server.getServices();
+  }
+
   /** Returns a second set of services in front of the same replica. */
   ApiServices createServices() {
     return ApiServices.create(

@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 public final class HistoryReader {
   private static final int MAX_LOOKUP_KEY_COUNT = 16;
 
+  /** Further scans wait for the next step, so that a lookup waits for no more than one page. */
+  private static final long MAX_STEP_SCAN_MICROS = 1_000;
+
   private final Airspace airspace;
   private final int partition;
   private final PlanStore store;
@@ -37,8 +40,8 @@ public final class HistoryReader {
   private final WaitingReads waitingReads;
   private final SnapshotSender snapshotSender;
 
-  /** Each step starts one, so that a lookup waits for no more than one page. */
   private final ArrayDeque<Runnable> scans = new ArrayDeque<>();
+  private long stepScanMicros;
 
   public HistoryReader(
       ReplicaConfig config,
@@ -70,8 +73,17 @@ public final class HistoryReader {
                 startMicros);
     if (isScan(read.query())) {
       scans.add(start);
+      runScans();
     } else {
       start.run();
+    }
+  }
+
+  private void runScans() {
+    while (!scans.isEmpty() && stepScanMicros < MAX_STEP_SCAN_MICROS) {
+      long startMicros = registry.getMonotonicMicros();
+      scans.remove().run();
+      stepScanMicros += registry.getMonotonicMicros() - startMicros;
     }
   }
 
@@ -97,9 +109,8 @@ public final class HistoryReader {
 
   public void flushOutput(long nowMicros) {
     waitingReads.retryReads(nowMicros);
-    if (!scans.isEmpty()) {
-      scans.remove().run();
-    }
+    runScans();
+    stepScanMicros = 0;
     if (!registry.getProgress(partition).hasFailed()) {
       snapshotSender.sendChunks();
     }

@@ -374,6 +374,35 @@ final class CoordinatorTest implements NodeEnvironment, PartitionService {
   }
 
   @Test
+  void answersLookupBeforeQueuedScans() {
+    DecidedPlan flight = createFlight("acme", "a", CellSet.of(CELL));
+    PlanStore store = new MemoryPlanStore(config.shardMap(), 0);
+    store.appendPlan(flight);
+    store.advanceThrough(START_POSITION);
+    PlanStore slowStore =
+        (PlanStore)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {PlanStore.class},
+                (_, method, arguments) -> {
+                  nowMicros += 1_000;
+                  return method.invoke(store, arguments);
+                });
+    Worker reader = new Worker(config, 1, this, registry, _ -> slowStore, Engines::createEngine);
+    PlanFilter area = new PlanFilter.InArea(CellSet.of(CELL), WINDOW);
+    PlanFilter label = new PlanFilter.ByLabel("acme", "b", flight.getId().getHomeZone());
+
+    for (PlanFilter filter : List.of(area, area, area, label)) {
+      reader.handleMessage(createRequest(new Query.Listing(filter, 0, Long.MAX_VALUE, 10)));
+    }
+    while (reader.hasDeferredWork()) {
+      reader.flushOutput();
+    }
+
+    assertThat(results).map(page -> ((PlanPage) page).records().size()).containsExactly(1, 0, 1, 1);
+  }
+
+  @Test
   void listsAreaOfManyZonesAndDaysWithBoundedTerms() {
     CellSet cells = listCellsOfSeparateZones();
     DecidedPlan flight = createFlight("acme", "a", CellSet.of(cells.getCell(0)));

@@ -39,7 +39,7 @@ requests without a deadline pay nothing.
 **The attempt's or the call's timeout.** The attempt's, so that the Python client never has two live attempts after a timeout. Java gives up a silent node after 1 s, but a healthy one after 10 s,
 so its abandoned attempt lives up to 10 s. Calls that read and then file must therefore be conditional too.
 
-**A request without a deadline after a pause.** One tester suggested closing all connections unread. That loses stored verdicts and feeds, and misses connections in the accept queue. Kernel receive
+**A request that is read after a pause.** One tester suggested closing all connections unread. That loses stored verdicts and feeds, and misses connections in the accept queue. Kernel receive
 timestamps are not available through Netty's TCP channels. So every request that is read within 2 s of a pause, or up to 15 s while sockets still have a backlog, counts from the pause's start. After a
 pause of over 43 s this refuses fresh requests too, so the node reports itself unhealthy meanwhile. gRPC's timeout is not backdated: a collection of 1 s would fail tight timeouts for 2 s.
 

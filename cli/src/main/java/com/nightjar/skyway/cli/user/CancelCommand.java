@@ -37,7 +37,7 @@ public final class CancelCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     try (SkywayClient client = connection.openClient()) {
-      List<PlanAnswer> targets = selector.readPlans(client, connection);
+      List<PlanAnswer> targets = selector.readPlansOrParts(client, connection);
       if (selector.isByReference()) {
         // A reference also names the excluded attempts and the earlier versions of a flight.
         List<PlanAnswer> active =

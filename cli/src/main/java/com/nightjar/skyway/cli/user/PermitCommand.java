@@ -1,21 +1,29 @@
 package com.nightjar.skyway.cli.user;
 
+import com.nightjar.skyway.api.ListedPlan;
+import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.SubmitAnswer;
+import com.nightjar.skyway.api.ZoneSync;
 import com.nightjar.skyway.cli.ConnectionOptions;
 import com.nightjar.skyway.cli.UsageException;
 import com.nightjar.skyway.client.SkywayClient;
+import com.nightjar.skyway.model.Closures;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Permits;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.References;
 import com.nightjar.skyway.model.RequestException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -28,6 +36,8 @@ import picocli.CommandLine.Option;
     name = "permit",
     description = "Grants or revokes operators' permits to fly in your closures.")
 public final class PermitCommand implements Callable<Integer> {
+  private record Zone(String owner, String reference) {}
+
   @Option(
       names = "--grant",
       paramLabel = "OPERATOR",
@@ -61,19 +71,60 @@ public final class PermitCommand implements Callable<Integer> {
     }
     int exitCode = CommandLine.ExitCode.OK;
     try (SkywayClient client = connection.openClient()) {
-      for (PlanId id : selector.listClosureIds(client, connection)) {
-        SubmitAnswer answer = client.changePermits(id, this::editPermits);
-        printResponse(client, answer);
-        exitCode = Math.max(exitCode, Output.getExitCode(answer.status()));
+      List<PlanId> ids = selector.listClosureIds(client, connection);
+      Set<Zone> zones = revokedOperators.isEmpty() ? Set.of() : readZones(client, ids);
+      for (PlanId id : ids) {
+        exitCode = Math.max(exitCode, changePermits(client, id, this::editPermits));
+      }
+      // A sync copies a permit to its zone's new parts, so a revocation has to reach them all.
+      for (Zone zone : zones) {
+        for (ListedPlan part : PlanSelector.findClosures(client, zone.owner(), zone.reference())) {
+          if (exitCode == CommandLine.ExitCode.OK && exemptsRevokedOperator(part)) {
+            exitCode = changePermits(client, part.id(), this::revokePermits);
+          }
+        }
       }
     }
     return exitCode;
   }
 
+  private static Set<Zone> readZones(SkywayClient client, List<PlanId> ids) {
+    Set<Zone> zones = new LinkedHashSet<>();
+    for (PlanId id : ids) {
+      PlanAnswer named = client.readPlan(id);
+      PlanAnswer current = named.current() == null ? named : client.readPlan(named.current());
+      if (current.plan() instanceof Plan plan
+          && plan.reference().startsWith(ZoneSync.REFERENCE_PREFIX)) {
+        zones.add(new Zone(plan.operator(), References.removePartNumber(plan.reference())));
+      }
+    }
+    return zones;
+  }
+
+  private boolean exemptsRevokedOperator(ListedPlan part) {
+    return Objects.requireNonNull(part.plan()).constraints().stream()
+        .map(Closures::getPermits)
+        .anyMatch(permits -> !Collections.disjoint(permits.exemptOperators(), revokedOperators));
+  }
+
+  /** Returns the exit code. */
+  private int changePermits(SkywayClient client, PlanId id, UnaryOperator<Permits> edit) {
+    SubmitAnswer answer = client.changePermits(id, edit);
+    printResponse(client, answer);
+    return Output.getExitCode(answer.status());
+  }
+
+  private Permits revokePermits(Permits permits) {
+    return new Permits(
+        permits.exemptOperators().stream()
+            .filter(operator -> !revokedOperators.contains(operator))
+            .toList(),
+        permits.bindsEmergencies());
+  }
+
   private Permits editPermits(Permits permits) {
     return new Permits(
-        Stream.concat(permits.exemptOperators().stream(), grantedOperators.stream())
-            .filter(operator -> !revokedOperators.contains(operator))
+        Stream.concat(revokePermits(permits).exemptOperators().stream(), grantedOperators.stream())
             .toList(),
         Objects.requireNonNullElse(bindsEmergencies, permits.bindsEmergencies()));
   }

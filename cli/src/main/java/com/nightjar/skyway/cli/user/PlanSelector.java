@@ -109,13 +109,38 @@ final class PlanSelector {
    * activations of a zone, those are its last ones.
    */
   List<PlanId> listClosureIds(SkywayClient client, ConnectionOptions connection) {
-    List<PlanId> closureIds = new ArrayList<>(parseIds());
+    List<PlanId> statedIds = parseIds();
     if (reference == null) {
-      return closureIds;
+      return statedIds;
     }
     String owner = getOwner(connection);
+    List<PlanId> closureIds =
+        findClosures(client, owner, reference).stream().map(ListedPlan::id).toList();
+    if (closureIds.isEmpty()) {
+      throw new RequestException(
+          ErrorCode.NOT_FOUND,
+          "operator \"%s\" has no active closure with reference \"%s\""
+              .formatted(owner, reference));
+    }
+    return closureIds;
+  }
+
+  /** Like {@link #readPlans}, but the reference of a zone names all its unreplaced parts. */
+  List<PlanAnswer> readPlansOrParts(SkywayClient client, ConnectionOptions connection) {
+    List<ListedPlan> parts =
+        parseIds().isEmpty() && reference != null && reference.startsWith(ZoneSync.REFERENCE_PREFIX)
+            ? findClosures(client, getOwner(connection), reference)
+            : List.of();
+    return parts.stream().allMatch(part -> part.reference().equals(reference))
+        ? readPlans(client, connection)
+        : parts.stream().map(part -> client.readPlan(part.id())).toList();
+  }
+
+  /** Returns the closures that {@link #listClosureIds} selects by {@code reference}. */
+  static List<ListedPlan> findClosures(SkywayClient client, String owner, String reference) {
+    List<ListedPlan> closuresInForce = new ArrayList<>();
     long nowNanos = Instant.EPOCH.until(client.readServiceTime()).toNanos();
-    Map<String, PlanId> endedIdByReference = new LinkedHashMap<>();
+    Map<String, ListedPlan> endedByReference = new LinkedHashMap<>();
     String after = null;
     do {
       ListingAnswer page = client.listUnreplacedPlans(owner, reference, after);
@@ -129,25 +154,18 @@ final class PlanSelector {
         if (closures.stream()
             .anyMatch(closure ->
                 client.getAirspace().alignWindow(closure.window()).endNanos() > nowNanos)) {
-          closureIds.add(listed.id());
+          closuresInForce.add(listed);
         } else if (closures.isEmpty()) {
-          endedIdByReference.clear();
+          endedByReference.clear();
         } else {
-          endedIdByReference.put(listed.reference(), listed.id());
+          endedByReference.put(listed.reference(), listed);
         }
       }
       after = page.nextAfter();
     } while (after != null);
-    if (closureIds.isEmpty() && reference.startsWith(ZoneSync.REFERENCE_PREFIX)) {
-      closureIds.addAll(endedIdByReference.values());
-    }
-    if (closureIds.isEmpty()) {
-      throw new RequestException(
-          ErrorCode.NOT_FOUND,
-          "operator \"%s\" has no active closure with reference \"%s\""
-              .formatted(owner, reference));
-    }
-    return closureIds;
+    return closuresInForce.isEmpty() && reference.startsWith(ZoneSync.REFERENCE_PREFIX)
+        ? List.copyOf(endedByReference.values())
+        : closuresInForce;
   }
 
   private List<PlanId> parseIds() {

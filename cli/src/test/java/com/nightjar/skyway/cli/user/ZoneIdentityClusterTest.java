@@ -376,6 +376,95 @@ class ZoneIdentityClusterTest extends AbstractFlightClusterTest {
     assertThat(readState()).isEqualTo("x..x....");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void revocationByIdOrPartReachesEveryActivation(boolean isById) throws IOException {
+    Instant tomorrow = Instant.now().plusSeconds(86_400);
+    List<Map<String, Object>> file = createActivations(tomorrow);
+    PlanId firstId = source.syncZones(file.subList(0, 1)).changes().getFirst().id();
+    source.changePermits(0, _ -> PERMITS);
+    source.syncZones(file);
+
+    CommandResult result =
+        runAsSource(
+            "permit",
+            isById ? firstId.toString() : "--reference=zones/ch/a (1/2)",
+            "--revoke=acme");
+
+    assertThat(result.exitCode()).as("%s", result).isZero();
+    assertThat(readState()).isEqualTo("B.......");
+    assertThat(ZoneSource.findPermits(source.listPlans(), 0, tomorrow.plusSeconds(900)))
+        .isEqualTo(new Permits(List.of(), true));
+  }
+
+  @Test
+  void cancellationByReferenceReopensEveryActivation() throws IOException {
+    Instant tomorrow = Instant.now().plusSeconds(86_400);
+    List<Map<String, Object>> file = createActivations(tomorrow);
+    source.syncZones(file.subList(0, 1));
+    source.syncZones(file);
+
+    CommandResult result = runAsSource("cancel", "--reference=zones/ch/a");
+
+    assertThat(result.exitCode()).as("%s", result).isZero();
+    assertThat(readState()).isEqualTo("........");
+    assertThat(source.listClosures(0, tomorrow.plusSeconds(900))).isEmpty();
+  }
+
+  @Test
+  void reorderedActivationsChangeNothing() {
+    List<Map<String, Object>> file = createActivations(Instant.now().plusSeconds(86_400));
+    source.syncZones(file);
+
+    assertThat(source.syncZones(file.reversed()).changes()).isEmpty();
+  }
+
+  @Test
+  void permitOfAnInvalidZoneDoesNotPassToItsNeighbor() {
+    source.syncZones(parseFile("a:west:0:3"));
+    source.changePermits(0, _ -> PERMITS);
+
+    source.syncZones(parseFile("invalid a:east:2:5"));
+    assertThat(readState()).isEqualTo("PPBBB...");
+
+    source.syncZones(parseFile("a:west:0:3 a:east:2:5"));
+    assertThat(readState()).startsWith("PPB").doesNotContain("PPP");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void zonesOfTheEarlierReleaseThatDifferOnlyInTheirIdKeepEqualPermits(boolean hasEqualPermits)
+      throws IOException {
+    Plan zone = importPlans(parseFile("a::0:1")).getFirst();
+    for (String name : List.of("a", "#2 a")) {
+      Permits permits = hasEqualPermits || name.equals("a") ? PERMITS : Permits.NONE;
+      clients.submitPlan(
+          Plan.ofConstraints(
+              source.operator(),
+              "zones/ch/" + name,
+              Closures.editPermits(zone.constraints(), _ -> permits)));
+    }
+
+    source.syncZones(parseFile("a:x:0:1 a:y:0:1"));
+
+    assertThat(readState()).isEqualTo(hasEqualPermits ? "P......." : "B.......");
+    assertThat(source.syncZones(parseFile("a:x:0:1 a:y:0:1")).changes()).isEmpty();
+  }
+
+  private static List<Map<String, Object>> createActivations(Instant firstEnd) {
+    return List.of(
+        createZone("a", "", 0, 1, Map.of("end_time", firstEnd)),
+        createZone("a", "", 0, 1, Map.of("start_time", firstEnd.plusSeconds(600))));
+  }
+
+  private CommandResult runAsSource(String... arguments) throws IOException {
+    return clients
+        .createProxy(source.operator(), _ -> {})
+        .runCommand(
+            Stream.concat(Stream.of(arguments), Stream.of("--operator=" + source.operator()))
+                .toArray(String[]::new));
+  }
+
   private void cancelClosure(ListedPlan closure, String removal) {
     String operator = removal.equals("authority") ? "authority" : source.operator();
     SkywayClient client = removal.equals("authority") ? authority : source.client();

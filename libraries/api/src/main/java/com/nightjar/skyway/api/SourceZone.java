@@ -13,6 +13,7 @@ import com.nightjar.skyway.model.References;
 import com.nightjar.skyway.model.RequestException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
@@ -49,6 +50,14 @@ final class SourceZone {
   private static final Pattern DIGIT = Pattern.compile("\\d");
   private static final Pattern ORDER_NUMBER = Pattern.compile("(?<=^zones/[^/]{1,32}/)(#\\d+ )+");
 
+  /** The parts of one feature have equal terms, and so keep the importer's order. */
+  private static final Comparator<Constraint.Terms> PART_ORDER =
+      Comparator.comparingLong((Constraint.Terms terms) -> terms.window().endNanos())
+          .thenComparingLong(terms -> terms.window().startNanos())
+          .thenComparing(Constraint.Terms::reason)
+          .thenComparing(
+              terms -> terms.schedule() == null ? "" : terms.schedule().periods().toString());
+
   /** Features that differ only in their times or reasons are parts of one zone. */
   private record Key(String label, String id, Set<Constraint> geometry) {}
 
@@ -61,15 +70,22 @@ final class SourceZone {
   /** The legacy reference without its numbers. An unnamed zone has a word for its kind. */
   final String legacyLabel;
 
+  final List<String> legacyReferences;
+
   final Kind kind;
   final boolean isNamed;
   final List<Plan> parts;
 
   private SourceZone(
-      String reference, String legacyLabel, Kind kind, boolean isNamed, List<Plan> parts) {
+      String reference,
+      List<String> legacyReferences,
+      Kind kind,
+      boolean isNamed,
+      List<Plan> parts) {
     this.reference = reference;
     label = QUALIFIER.matcher(reference).replaceFirst("");
-    this.legacyLabel = legacyLabel;
+    this.legacyReferences = legacyReferences;
+    legacyLabel = removeOrderNumber(References.removePartNumber(legacyReferences.getFirst()));
     this.kind = kind;
     this.isNamed = isNamed;
     this.parts = parts;
@@ -138,7 +154,7 @@ final class SourceZone {
       result.add(
           new SourceZone(
               reference,
-              removeOrderNumber(References.removePartNumber(legacyParts.getFirst().reference())),
+              legacyParts.stream().map(Plan::reference).toList(),
               kind,
               isNamed,
               clusterVersion.compareTo(ClusterVersion.V6) < 0
@@ -232,7 +248,12 @@ final class SourceZone {
   }
 
   private static List<Plan> createParts(String operator, String reference, List<Plan> plans) {
-    List<List<Constraint>> parts = plans.stream().map(Plan::constraints).distinct().toList();
+    List<List<Constraint>> parts =
+        plans.stream()
+            .map(Plan::constraints)
+            .distinct()
+            .sorted(Comparator.comparing(freezes -> freezes.getFirst().terms(), PART_ORDER))
+            .toList();
     return IntStream.range(0, parts.size())
         .mapToObj(index ->
             Plan.ofConstraints(

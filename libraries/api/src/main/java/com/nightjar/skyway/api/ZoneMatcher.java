@@ -50,6 +50,10 @@ final class ZoneMatcher {
             && overlapsZone(closure, zone)
             && !hasExchangedName(closure, zone));
     matchByGeometry((closure, zone) -> hasLabel(closure, zone) && hasSameEffect(closure, zone));
+    matchByGeometry((closure, zone) ->
+        zone.legacyReferences.contains(closure.plan.reference())
+            && hasSameEffect(closure, zone)
+            && hasPermitsOfEqualClosures(closure));
     Set<String> movedNames = listMovedNames();
     matchByGeometry((closure, zone) ->
         !movedNames.contains(closure.zoneReference)
@@ -137,6 +141,14 @@ final class ZoneMatcher {
     return predecessors.isEmpty()
         || predecessors.stream()
             .anyMatch(other -> other.zoneReference.equals(closure.zoneReference));
+  }
+
+  /** The order of the files may then tell apart the zones that differ only in their id. */
+  private boolean hasPermitsOfEqualClosures(StoredClosure closure) {
+    return unmatched.stream()
+        .filter(other -> other.geometry.equals(closure.geometry))
+        .filter(other -> comparison.hasSameEffect(other.plan, closure.plan))
+        .allMatch(other -> other.permits.equals(closure.permits));
   }
 
   /** Returns the names whose closures are elsewhere than their zones. */

@@ -431,14 +431,15 @@ public final class ZoneSync {
 
   /**
    * An addition would suspend the zone's permits until the files are complete. Incomplete files
-   * prove no name unique, so a zone that has moved gets no union.
+   * prove no name unique, so only a zone that keeps most of its cells gets a union.
    */
   private @Nullable Change findUnion(ZonePart part) {
     if (!part.hasExemptions()
         || part.outdated().isEmpty()
         || !part.outdated().stream()
-            .allMatch(
-                closure -> closure.listCells().overlapsCells(PlanParts.listCells(part.plan())))) {
+            .allMatch(closure ->
+                2 * closure.listCells().intersectCells(PlanParts.listCells(part.plan())).size()
+                    > closure.listCells().size())) {
       return null;
     }
     Change union = part.createUnion(comparison);

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class DeadlineService implements AutoCloseable {
 
   private final ReplicaService replica;
-  private final PauseDetector pauses = new PauseDetector(System::nanoTime);
+  private final PauseDetector pauses;
 
   /** It runs nothing else, because a long task would look like a pause. */
   private final ScheduledExecutorService pollingThread =
@@ -21,8 +21,14 @@ public final class DeadlineService implements AutoCloseable {
           Thread.ofPlatform().name("pause-detector").daemon().factory());
 
   public DeadlineService(ReplicaService replica) {
-    this.replica = replica;
+    this(replica, new PauseDetector(System::nanoTime));
     PeriodicTask.startTask(pollingThread, PauseDetector.POLL_INTERVAL, pauses::pollClock);
+  }
+
+  /** Leaves the polling of {@code pauses} to the caller. */
+  DeadlineService(ReplicaService replica, PauseDetector pauses) {
+    this.replica = replica;
+    this.pauses = pauses;
   }
 
   /** Parses the value of {@code Skyway-Deadline}, which is null if the request has none. */
@@ -40,15 +46,16 @@ public final class DeadlineService implements AutoCloseable {
    * service time. That one counts as passed at a node that does not know the service time.
    */
   public RequestDeadline createDeadline(@Nullable Long statedMillis) {
+    RequestDeadline limit = RequestDeadline.ofArrival(pauses.getEarliestArrivalNanos());
     if (statedMillis == null) {
-      return RequestDeadline.ofArrival(pauses.getEarliestArrivalNanos());
+      return limit;
     }
     long nowNanos = System.nanoTime();
     long timeoutMicros =
         findServiceMillis() instanceof Long serviceMillis && statedMillis > serviceMillis
             ? TimeUnit.MILLISECONDS.toMicros(statedMillis - serviceMillis)
             : 0;
-    return RequestDeadline.ofArrival(nowNanos).limitTo(nowNanos, timeoutMicros);
+    return limit.limitTo(nowNanos, timeoutMicros);
   }
 
   /** Returns null until the node votes, because it may have only its own clock. */
@@ -58,7 +65,7 @@ public final class DeadlineService implements AutoCloseable {
         : TimeUnit.MICROSECONDS.toMillis(replica.getServiceMicros());
   }
 
-  /** Returns whether a write without a stated deadline would now expire, because of a pause. */
+  /** Returns whether a write would now expire, because of a pause. */
   public boolean isDrainingExpiredInput() {
     return createDeadline(null).getRemainingMicros(System.nanoTime()) <= 0;
   }

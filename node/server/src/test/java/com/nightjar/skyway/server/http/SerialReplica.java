@@ -291,7 +291,7 @@ public final class SerialReplica implements ReplicaService, AutoCloseable {
     return timeAgreement;
   }
 
-  void setTimeAgreement(TimeAgreement agreement) {
+  public void setTimeAgreement(TimeAgreement agreement) {
     timeAgreement = agreement;
   }
 

@@ -1,0 +1,14 @@
+# A revocation or cancellation reaches only one activation of a zone
+
+Reports: v6 tools 6
+Status: fixed
+
+An independent tester (a model) granted a permit by a closure's id. A sync added a second activation, and copied the permit. `permit ID --revoke` then exited with 0, but the operator's flight in that activation was admitted.
+The same happened with a part's reference after the publisher had only reordered the file. `cancel --reference` reopened only the first part.
+
+**Cause.** The commands followed one chain of replacements, and a new part starts another. Parts were numbered in the order of the file.
+
+**Fix.** `permit --revoke` also revokes in the zone's other parts. A grant stays with the named part. `cancel --reference` takes all unreplaced parts. Parts are numbered by their times.
+The Java client's `changePermits` still changes only the closure that it names: its argument is any function, from which no revocation can be separated.
+
+**Test.** `revocationByIdOrPartReachesEveryActivation`, `cancellationByReferenceReopensEveryActivation` and `reorderedActivationsChangeNothing` in `ZoneIdentityClusterTest` failed without the fix. The tester's script passes in both cases.

@@ -29,7 +29,7 @@ forwarded plans would live 400 s too long. The shards share the position clock, 
 
 A bound on the position is also what a lookup needs: a read above it has seen the plan, or the plan never exists, however late its entry commits.
 
-**A timeout or a time from the sender.** A timeout, such as gRPC's, starts when the node reads it, so it cannot cover a proxy or a pause. It is honoured, but only the absolute time closes the gap.
+**A timeout or a time from the sender.** A timeout, such as gRPC's, starts when the node reads it, so it cannot cover a proxy. It is honoured, but only the absolute time closes the gap.
 
 **How the client learns the time.** Its wall clock may be wrong. A read of `/v1/recovery` before writes costs a round trip every few seconds, and after a step of the service time it fails writes
 until the sample ages. With the header, the Java client needs no further request, and a refusal corrects its estimate. Python has no first request, so it reads `/v1/recovery` once, and after a minute
@@ -41,7 +41,7 @@ so its abandoned attempt lives up to 10 s. Calls that read and then file must th
 
 **A request that is read after a pause.** One tester suggested closing all connections unread. That loses stored verdicts and feeds, and misses connections in the accept queue. Kernel receive
 timestamps are not available through Netty's TCP channels. So every request that is read within 2 s of a pause, or up to 15 s while sockets still have a backlog, counts from the pause's start. After a
-pause of over 43 s this refuses fresh requests too, so the node reports itself unhealthy meanwhile. gRPC's timeout is not backdated: a collection of 1 s would fail tight timeouts for 2 s.
+pause of over 43 s this refuses fresh requests too, so the node reports itself unhealthy meanwhile. [gRPC's timeout and a missing `as_of`](bug-pause-is-ignored-by-timeout-and-as-of.md) are backdated too.
 
 **45 s** leaves a margin to the manual's minute, and exceeds the clients' 30 s and the 22 s that the slowest disks need.
 

@@ -70,4 +70,4 @@ and resends follow the nodes' rules. Real engines load the restored stores for t
 
 The chains 1000 to 1999 ran once, before the last three fixes: 995 passed, and the other five (those named above, 1247 and 1253) pass now. Of the disasters with logs, the first 50 from seed 1000 ran, with that one failure.
 
-With the backups' cluster ids and the recomputed kept plans, 469 new chains passed and none failed: 5000 to 5249, and the first ones from 6000, 6250 and 6500. A seed takes about 2.5 s of CPU time, and the machine had none left for the rest of 1,000.
+With the backups' cluster ids and the recomputed kept plans, 469 new chains passed and none failed: 5000 to 5249, and the first ones from 6000, 6250 and 6500. A seed takes about 2.5 s of CPU time, and the machine had none left for the rest of 1,000. Later, 1,000 further chains, 20000 to 20999, all passed at e76d72ad.

@@ -281,3 +281,39 @@ def test_forwarded_copy_that_is_held_between_two_shards_expires():
         wait_for_error_code()
         cluster.submit_plan(create_flight("later", start, cells=cells))
         assert count_plans(cluster) == plan_count + 1
+
+
+def test_own_deadline_of_a_grpc_call_covers_a_pause_of_the_node():
+    with Cluster(shard_count=2, airspace=AIRSPACE) as cluster:
+        requests = [request for request in create_requests(cluster, "timeout") if request[0] is start_grpc_request]
+        cluster.signal_nodes(signal.SIGSTOP, NODE)
+        responses = [start_request(cluster, write, {"grpc-timeout": "5S"}) for start_request, write in requests]
+        time.sleep(6)
+        plan_count = complete_later_call(cluster, "timeout", OTHER_NODE)
+        cluster.signal_nodes(signal.SIGCONT, NODE)
+
+        assert_refused(cluster, requests, responses, plan_count)
+
+
+def test_request_without_as_of_undoes_nothing_that_was_filed_while_its_node_was_paused():
+    with Cluster(shard_count=2, airspace=AIRSPACE) as cluster:
+        cell = cluster.group_cells_by_shard()[-1][0]
+        write_by_method = {write.method: write for write in create_writes(cluster, "old", cell)}
+        closure, sync = write_by_method["CloseArea"], write_by_method["SyncZones"]
+        (zone,) = sync.body["zones"]["features"]
+        outline = [[longitude, latitude + 1] for longitude, latitude in zone["geometry"]["coordinates"][0]]
+        new_zone = zone | {"properties": {"name": "new"}, "geometry": {"type": "Polygon", "coordinates": [outline]}}
+        cluster.signal_nodes(signal.SIGSTOP, NODE)
+        responses = [start_http_request(cluster, write, {}) for write in (closure, sync)]
+        time.sleep(3)
+        new_zones = {"type": "FeatureCollection", "features": [zone, new_zone]}
+        cluster.require_answer(sync.path, sync.body | {"zones": new_zones}, node=OTHER_NODE)
+        closure_id = cluster.require_answer(closure.path, closure.body, node=OTHER_NODE)["id"]
+        cluster.submit_plan(create_plan("acme", "reopening", replaces=[closure_id]), node=OTHER_NODE)
+        plan_count = count_plans(cluster, OTHER_NODE)
+        cluster.signal_nodes(signal.SIGCONT, NODE)
+
+        closure_code, _ = (wait_for_error_code() for wait_for_error_code in responses)
+
+        assert count_plans(cluster, OTHER_NODE) == plan_count
+        assert closure_code in ("unavailable", "overloaded")

@@ -1,9 +1,11 @@
 """Layout changes beside a failed region, and commands that edit the cluster directory at the same time."""
 
 import fcntl
+import itertools
 import json
 import shutil
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 import pytest
@@ -188,3 +190,25 @@ def test_new_partitions_without_sampled_traffic_do_not_replace_a_balanced_map():
 
         assert result.exit_code == 1
         assert "would lose the balance" in result.stderr
+
+
+def test_metrics_have_the_histogram_buckets_of_an_earlier_layout():
+    with Cluster() as cluster:
+        start, indexes = get_slot_start(3600), itertools.count()
+
+        def submit_rival(index):
+            return cluster.submit_plan(create_flight(f"rival-{index}", start + 60 * (index // 10), 120), None)
+
+        def list_depth_series():
+            return [series for series in cluster.read_metrics() if series.startswith("skyway_dependency_chains")]
+
+        def has_deep_chain():
+            with ThreadPoolExecutor(32) as executor:
+                list(executor.map(submit_rival, itertools.islice(indexes, 200)))
+            return len(list_depth_series()) > 1
+
+        wait_until(has_deep_chain, 60, "plans have waited for each other", 1)
+        cluster.run_command("layout", "change", "--partitions=2")
+        cluster.wait_until_healthy()
+
+        assert [cluster.send_request("/metrics", node=name).status for name in cluster.names] == [200] * 3

@@ -262,3 +262,34 @@ def test_salvage_ignores_a_later_backup_of_a_drill_that_started_first(command, h
         plan_ids = [plan["id"] for plan in cluster.require_answer("/v1/plans?consistency=latest")["plans"]]
         assert original_id in plan_ids
         assert drill_id not in plan_ids
+
+
+def test_kept_amendment_of_a_lost_flight_can_be_preempted_and_withdrawn():
+    with Cluster(region_count=1, shard_count=2, airspace={"default_capacity": 1}) as cluster:
+        kept_cells, lost_cells = cluster.group_cells_by_shard()
+        start = get_slot_start(3600)
+        cluster.run_command("backup", "--output=first.backup")
+        amendment_ids = []
+        for index in range(2):
+            first_id = cluster.submit_plan(create_flight(f"order-{index}", start, cells=[lost_cells[index]]))["id"]
+            amendment = create_flight(f"order-{index}", start, cells=[kept_cells[index]], replaces=[first_id])
+            amendment_ids.append(cluster.submit_plan(amendment)["id"])
+        time.sleep(7)
+        cluster.terminate_nodes()
+        cluster.erase_disk("region0-1")
+        sources = [f"--data-root={cluster.data_root}", "--backup=first.backup", "--lost=region0-1"]
+        cluster.run_command("salvage", *sources, "--output=salvaged")
+        cluster.run_command("restore", "--backup=salvaged", *cluster.list_successor_options("new"))
+        cluster.use_successor("new")
+        cluster.start_nodes()
+        cluster.run_command("config", "release-zones")
+        emergency = create_flight("rescue", start, cells=[kept_cells[0]], operator="authority", emergency=True)
+
+        for arguments in (
+            ["submit", "--preempt", cluster.write_json(emergency)],
+            ["operator", "plans", "acme", "--withdraw"],
+        ):
+            result = cluster.run_command(*arguments, check=False)
+            assert result.exit_code == 0, result
+
+        assert [cluster.read_plan(plan_id)["active"] for plan_id in amendment_ids] == [False, False]

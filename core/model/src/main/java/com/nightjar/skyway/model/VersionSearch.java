@@ -13,6 +13,6 @@ public interface VersionSearch {
   /** Adds the plan that {@link #findNextTarget} named. */
   void addTarget(Plan plan, long filedMicros);
 
-  /** Skips the plan that {@link #findNextTarget} named, which ended hours ago. */
+  /** Skips the plan that {@link #findNextTarget} named, which ended hours ago or is lost. */
   void skipArchivedTarget();
 }

@@ -73,7 +73,8 @@ final class VersionFinder {
 
     @Override
     public void onError(RequestException error) {
-      if (error.getCode() == ErrorCode.ARCHIVED) {
+      // A salvage can keep an amendment without its target.
+      if (error.getCode() == ErrorCode.ARCHIVED || error.getCode() == ErrorCode.NOT_FOUND) {
         search.skipArchivedTarget();
         resources.tasks().addTask(this::readNextTarget);
       } else {

@@ -7,6 +7,7 @@ import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Closures;
 import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanValidator;
@@ -62,7 +63,17 @@ public final class ClosureService {
     RequestTime time = RequestTimes.createRequestTime(replica, context, asOfNanos);
     return new ClosureFiling(
             current, replica, plans, reads, workers.getExecutor(context), context, plan, time)
-        .closeArea();
+        .closeArea()
+        .thenApply(answer -> {
+          if (answer.replacedBy() != null
+              && asOfNanos == null
+              && RequestTimes.isArrivalUnknown(context)) {
+            throw new RequestException(
+                ErrorCode.UNAVAILABLE,
+                "the area was reopened while this node was paused, and the request has no as_of that shows which was later; send it again to close the area");
+          }
+          return answer;
+        });
   }
 
   /**

@@ -80,7 +80,9 @@ final class CallStarter {
     RequestDeadline deadline = services.deadlines().createDeadline(statedMillis);
     return callDeadline == null
         ? deadline
-        : deadline.limitTo(System.nanoTime(), callDeadline.timeRemaining(TimeUnit.MICROSECONDS));
+        : services
+            .deadlines()
+            .applyTimeout(deadline, callDeadline.timeRemaining(TimeUnit.MICROSECONDS));
   }
 
   private <T> CompletableFuture<T> admitOperation(

@@ -58,6 +58,12 @@ public final class DeadlineService implements AutoCloseable {
     return limit.limitTo(nowNanos, timeoutMicros);
   }
 
+  /** Shortens {@code deadline} to a timeout that started when its request reached the node. */
+  public RequestDeadline applyTimeout(RequestDeadline deadline, long timeoutMicros) {
+    return deadline.limitTo(
+        System.nanoTime(), timeoutMicros - TimeUnit.NANOSECONDS.toMicros(pauses.getPausedNanos()));
+  }
+
   /** Returns null until the node votes, because it may have only its own clock. */
   public @Nullable Long findServiceMillis() {
     return replica.getTimeAgreement() == TimeAgreement.UNKNOWN

@@ -19,8 +19,9 @@ final class PauseDetector {
   /** A busy node always has unread input. */
   private static final int MAX_DRAIN_POLL_COUNT = 150;
 
-  /** {@code arrivalNanos} applies while {@code remainingPollCount} is positive. */
-  private record State(long pollNanos, long arrivalNanos, int remainingPollCount) {
+  /** The pause's start and end apply while {@code remainingPollCount} is positive. */
+  private record State(
+      long pollNanos, long arrivalNanos, long resumeNanos, int remainingPollCount) {
     long getEarliestArrivalNanos(long nowNanos) {
       if (remainingPollCount > 0) {
         return arrivalNanos;
@@ -42,12 +43,21 @@ final class PauseDetector {
 
   PauseDetector(LongSupplier clock) {
     this.clock = clock;
-    state = new State(clock.getAsLong(), 0, 0);
+    state = new State(clock.getAsLong(), 0, 0, 0);
   }
 
   /** Returns the earliest time at which a request that is read now can have reached the node. */
   long getEarliestArrivalNanos() {
     return state.getEarliestArrivalNanos(clock.getAsLong());
+  }
+
+  /** Returns how much of a pause a request that is read now can have waited through. */
+  long getPausedNanos() {
+    State current = state;
+    long nowNanos = clock.getAsLong();
+    boolean isDraining = current.remainingPollCount() > 0 && !current.isPaused(nowNanos);
+    return (isDraining ? current.resumeNanos() : nowNanos)
+        - current.getEarliestArrivalNanos(nowNanos);
   }
 
   /** Reports a read that may have left input in its socket. */
@@ -70,6 +80,7 @@ final class PauseDetector {
         new State(
             nowNanos,
             previous.getEarliestArrivalNanos(nowNanos),
+            isPaused ? nowNanos : previous.resumeNanos(),
             isPaused || isDraining
                 ? DRAINED_POLL_COUNT
                 : Math.max(0, previous.remainingPollCount() - 1));

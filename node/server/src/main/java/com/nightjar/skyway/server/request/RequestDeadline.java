@@ -8,21 +8,25 @@ import java.util.concurrent.TimeUnit;
 /**
  * The {@link System#nanoTime} after which no plan of a request gets a position. See
  * journal/request-deadlines.md.
+ *
+ * @param earliestArrivalNanos when the request can have reached the node, if that was paused
  */
-public record RequestDeadline(long nanos) {
+public record RequestDeadline(long nanos, long earliestArrivalNanos) {
 
   /** A client may assume after a minute that a plan which it cannot find was not filed. */
   public static final Duration MAX_AGE = Duration.ofSeconds(45);
 
   /** Returns the latest deadline of a request that arrived at {@code arrivalNanos}. */
   public static RequestDeadline ofArrival(long arrivalNanos) {
-    return new RequestDeadline(arrivalNanos + MAX_AGE.toNanos());
+    return new RequestDeadline(arrivalNanos + MAX_AGE.toNanos(), arrivalNanos);
   }
 
   /** Returns the earlier of this deadline and {@code timeoutMicros} after {@code nowNanos}. */
   public RequestDeadline limitTo(long nowNanos, long timeoutMicros) {
     return timeoutMicros < getRemainingMicros(nowNanos)
-        ? new RequestDeadline(nowNanos + TimeUnit.MICROSECONDS.toNanos(Math.max(0, timeoutMicros)))
+        ? new RequestDeadline(
+            nowNanos + TimeUnit.MICROSECONDS.toNanos(Math.max(0, timeoutMicros)),
+            earliestArrivalNanos)
         : this;
   }
 

@@ -146,7 +146,8 @@ final class NodeMetrics {
       if (counts.get(bucket) > 0 && registeredNames.add(name + bucket)) {
         addCounter(
             name,
-            status -> histogram.apply(status.engine()).get(bucket),
+            // The engines of a later layout start with empty histograms.
+            status -> histogram.apply(status.engine()).stream().skip(bucket).findFirst().orElse(0L),
             boundTag,
             Long.toString((1L << bucket) - 1));
       }

@@ -45,6 +45,18 @@ final class PauseDetectorTest {
     assertThat(detector.getEarliestArrivalNanos()).isEqualTo(nowNanos);
   }
 
+  @Test
+  void pausedTimeDoesNotGrowDuringTheDrain() {
+    assertThat(detector.getPausedNanos()).isZero();
+    nowNanos += PAUSE_NANOS;
+    assertThat(detector.getPausedNanos()).isEqualTo(PAUSE_NANOS);
+    pollClock(50, /* hasUnreadInput= */ true);
+    assertThat(detector.getPausedNanos())
+        .isEqualTo(PAUSE_NANOS + PauseDetector.POLL_INTERVAL.toNanos());
+    pollClock(20, /* hasUnreadInput= */ false);
+    assertThat(detector.getPausedNanos()).isZero();
+  }
+
   private void pollClock(int pollCount, boolean hasUnreadInput) {
     for (int index = 0; index < pollCount; index++) {
       nowNanos += PauseDetector.POLL_INTERVAL.toNanos();

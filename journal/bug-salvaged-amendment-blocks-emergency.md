@@ -1,0 +1,12 @@
+# After a salvage, a kept amendment makes emergencies and withdrawals fail
+
+Reports: v6 tools 10
+Status: fixed
+
+An independent tester (a model) salvaged a cluster that had lost a flight's first version and kept its amendment. `submit --preempt` then refused an emergency in that airspace, and `close-area --withdraw` failed for the whole area.
+
+**Cause.** `unless_started` follows a flight's earlier versions. The node skipped an archived one, but failed with 404 for a lost one.
+
+**Fix.** It skips both, as the commands did. A majority confirms that the version is absent, and the request's own targets must still exist.
+
+**Test.** `test_kept_amendment_of_a_lost_flight_can_be_preempted_and_withdrawn` failed without the fix. The tester's script passes.

@@ -41,6 +41,7 @@ The two `recovery-model-*.patch` files are separate changes to the C++ model of 
 | | [separate-machines](separate-machines.md) | What does the rush cost on 12 to 384 unselected machines? |
 | | [idle-polling](idle-polling.md) | Why do nodes fall behind on machines with idle cores? |
 | | [shard-credits](shard-credits.md) | How does a full shard bound the work that others send it? |
+| | [shard-fairness](shard-fairness.md) | Who waits, and who is refused, at a full shard? |
 | | [shard-map](shard-map.md) | How are zones divided between shards? |
 | | [load-spreading](load-spreading.md) | How does load follow capacity? |
 | | [measured-load](measured-load.md) | How does the shard map follow the measured load? |

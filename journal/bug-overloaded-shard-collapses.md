@@ -124,12 +124,12 @@ The share counted the dead node as one without delay, and the limits on requests
 
 **Fix, numbers and cost:** [credits between shards](shard-credits.md).
 
-**Tests.** `OverloadedShardTest`, whose expected failure is now `refusesOnlyWith429AfterSuddenEightfoldOverload`, and `VoteFailoverTest`.
+**Tests.** `OverloadedShardTest`, whose expected failure is now `refusesOnlyWith429AfterSuddenEightfoldOverload`, and `VoteFailoverTest`. That class got another workload with the credits,
+so `OverloadOnsetTest` keeps the original one. Only its limit for a 429 has changed, from 10 ms to the target of 1 s.
 
 **Open.**
 
-- A shard whose nodes become about eight times slower at once, under full load, passes 1.5 s of backlog once, and answers 503 for a moment.
-  `becomesUnavailableAfterSuddenFifteenfoldLossOfCpuTime` expects that.
-- Credits are shared among sending partitions, and not among operators.
+- A slowdown multiplies the backlog of the plans that are already stamped. [It no longer causes 503](shard-fairness.md), but from 15 to 50 times the capacity on, those plans outlast a wait of 10 s and get 504.
+  `leavesOutcomesUnknownAfterSuddenFiftyfoldLossOfCpuTime` expects that.
 - A node that catches up pushes its old votes, and the other shard's node answers each from its store without a credit. That can slow only the one node of its region.
 - When all nodes of a shard fail, Java clients still fall back to their configured addresses.

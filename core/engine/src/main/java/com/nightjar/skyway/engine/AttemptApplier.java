@@ -138,7 +138,7 @@ final class AttemptApplier {
       if (attempt.position <= positions.appendPosition
           && !hasDeferredTarget(attempt.getDecidedPlan(), attempt.targets)) {
         attempts.remove();
-        queues.deferred.remove(attempt);
+        queues.removeDeferred(attempt);
         applyAttempt(attempt);
         count++;
       }

@@ -18,6 +18,12 @@ final class AttemptQueues {
   /** The deferred attempts that have a verdict. */
   final TreeSet<TrackedAttempt> decidedDeferred = new TreeSet<>();
 
+  final DeferredTiles deferredTiles;
+
+  AttemptQueues(DeferredTiles deferredTiles) {
+    this.deferredTiles = deferredTiles;
+  }
+
   /** Returns the position of the head, or {@link Long#MAX_VALUE} if {@code queue} is empty. */
   static long getFirstPosition(Queue<TrackedAttempt> queue) {
     TrackedAttempt first = queue.peek();
@@ -27,9 +33,15 @@ final class AttemptQueues {
   void addDeferred(TrackedAttempt attempt) {
     attempt.isDeferred = true;
     deferred.add(attempt);
+    deferredTiles.addAttempt(attempt);
     if (!attempt.isUndecided()) {
       decidedDeferred.add(attempt);
     }
+  }
+
+  void removeDeferred(TrackedAttempt attempt) {
+    deferred.remove(attempt);
+    deferredTiles.removeAttempt(attempt);
   }
 
   /** Returns the attempts of both queues at or below {@code position}. */

@@ -208,7 +208,7 @@ final class AttemptScheduler {
     removeFromWorstCase(attempt);
     attempt.enterPhase(Phase.DROPPED);
     if (attempt.isDeferred) {
-      queues.deferred.remove(attempt);
+      queues.removeDeferred(attempt);
     }
     directory.plans.dropRow(attempt.handle);
     directory.attempts.setAttempt(attempt.handle, null);

@@ -19,7 +19,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class CellRuleCheck {
   /** The candidates of one bucket. {@code ownLoad} is 0 if they come from the plan's cap. */
-  private record CandidateArea(Area area, long ownLoad) {}
+  record CandidateArea(Area area, long ownLoad) {}
+
+  /**
+   * The candidates in the first {@code areaCount} areas that the plan reserves in one period. The
+   * guard counts all lower plans, so no other resource of those areas can fail later.
+   */
+  record PeriodScan(int areaCount, List<CandidateArea> candidateAreas) {}
 
   /** The candidate cells of one lane. */
   private record Candidates(long slot, long tile, int layer, long mask, long ownLoad)
@@ -52,6 +58,9 @@ final class CellRuleCheck {
    * repeats that, so a suspension there follows at least as much other work.
    */
   private long periodCost;
+
+  /** That of the present period, if it has taken several slices. */
+  private @Nullable PeriodScan periodScan;
 
   CellRuleCheck(
       ResourceIndex resources,
@@ -88,9 +97,14 @@ final class CellRuleCheck {
         return;
       }
       long startCost = evaluation.getRemainingCost();
+      int startIndex = areaIndex;
+      while (areaIndex < areas.size() && areas.get(areaIndex).getPeriod() == period) {
+        areaIndex++;
+      }
       List<CandidateArea> candidateAreas = new ArrayList<>();
-      for (; areaIndex < areas.size() && areas.get(areaIndex).getPeriod() == period; areaIndex++) {
-        addReservedCandidates(areas.get(areaIndex), candidateAreas);
+      periodScan = period == Tiles.getPeriod(firstSlot) ? evaluation.progress.scan() : null;
+      if (!scanPeriod(areas.subList(startIndex, areaIndex), candidateAreas)) {
+        return;
       }
       if (period == cappedPeriod) {
         cappedIndex++;
@@ -104,6 +118,36 @@ final class CellRuleCheck {
       }
       checkPeriod(candidateAreas);
     }
+  }
+
+  /**
+   * Adds the candidates of one period's reserved areas. Returns false if it has ended the slice,
+   * because the work is the product of the areas and the constraints on them.
+   */
+  private boolean scanPeriod(List<Area> areas, List<CandidateArea> output) {
+    int startIndex = periodScan == null ? 0 : periodScan.areaCount();
+    if (periodScan != null) {
+      output.addAll(periodScan.candidateAreas());
+    }
+    for (int index = startIndex; index < areas.size(); index++) {
+      // A slice starts by copying all areas, so it does at least as much other work.
+      if (index > startIndex && evaluation.getRemainingCost() < -areas.size()) {
+        long startSlot = Tiles.getStartSlot(areas.get(index).getPeriod());
+        Evaluation.Progress progress = evaluation.progress;
+        boolean isResumed = progress.rule() == rule && progress.slot() >= startSlot;
+        evaluation.suspendIfDue(
+            rule,
+            isResumed ? progress.slot() : startSlot,
+            isResumed ? progress.cell() : 0,
+            new PeriodScan(index, output));
+        return false;
+      }
+      addReservedCandidates(areas.get(index), output);
+    }
+    if (periodScan != null) {
+      periodScan = new PeriodScan(areas.size(), List.copyOf(output));
+    }
+    return true;
   }
 
   /** Returns the areas of cells that add to the rule's load, by rising period. */
@@ -266,7 +310,7 @@ final class CellRuleCheck {
   private boolean suspendIfDue(Candidates location, long cellMask) {
     return evaluation.getRemainingCost() < -2 * periodCost
         && evaluation.suspendIfDue(
-            rule, location.slot(), resources.tiles.getCell(location.tile(), cellMask));
+            rule, location.slot(), resources.tiles.getCell(location.tile(), cellMask), periodScan);
   }
 
   /** Returns the candidates up to {@code lastSlot}, inclusive. */

@@ -65,7 +65,7 @@ final class DeferredDependencies {
         footprint.constraints().stream().mapToLong(TileConstraint::tile));
   }
 
-  private static long getKey(long tile) {
+  static long getKey(long tile) {
     return Tiles.isCorridorTile(tile)
         ? Tiles.getCorridorTile(Tiles.getNetworkIndex(tile), 0)
         : tile;

@@ -115,6 +115,9 @@ public interface EngineReader {
   /** Prepares the evaluation of {@link #checkPlan}, for a caller that runs it in slices. */
   DryRun startDryRun(EncodedPlan plan, long position);
 
+  /** Judges a new plan with about the work of indexing it, whatever the index holds. */
+  DeferralForecast forecastDeferral(EncodedPlan plan);
+
   /**
    * Returns the quota for which {@code plan} should be refused, if there is one. An emergency
    * flight exceeds none, and nor does a plan that adds no more than it replaces.

@@ -26,15 +26,21 @@ final class Evaluation {
    * @param slot the first slot of {@code rule} that remains to be checked
    * @param cell the first cell of {@code slot} that a rule of cells has still to check, or 0
    * @param search the corridor rule's search in {@code slot}, if the evaluation paused in one
+   * @param scan the candidates of the period of {@code slot}, if their search took several slices
    */
   record Progress(
-      Rule rule, long slot, long cell, @Nullable CoreSearch search, boolean isOverLimit) {
+      Rule rule,
+      long slot,
+      long cell,
+      @Nullable CoreSearch search,
+      CellRuleCheck.@Nullable PeriodScan scan,
+      boolean isOverLimit) {
     static final Progress START =
-        new Progress(Rule.TARGET_INACTIVE, Long.MIN_VALUE, 0, null, false);
+        new Progress(Rule.TARGET_INACTIVE, Long.MIN_VALUE, 0, null, null, false);
 
     /** Returns the progress that checks {@link #slot} again from its start. */
     Progress withoutSearch() {
-      return new Progress(rule, slot, cell, null, isOverLimit);
+      return new Progress(rule, slot, cell, null, scan, isOverLimit);
     }
 
     /** Returns whether an earlier slice has checked {@link #rule} at this location. */
@@ -211,20 +217,20 @@ final class Evaluation {
    * complete.
    */
   boolean suspendIfDue(Rule rule, long slot) {
-    return suspendIfDue(rule, slot, 0);
+    return suspendIfDue(rule, slot, 0, null);
   }
 
-  /** The same, before {@code cell} of {@code slot}. */
-  boolean suspendIfDue(Rule rule, long slot, long cell) {
+  /** The same, before {@code cell} of {@code slot}. The next slice gets {@code scan}. */
+  boolean suspendIfDue(Rule rule, long slot, long cell, CellRuleCheck.@Nullable PeriodScan scan) {
     if (remainingCost < 0 && !isComplete()) {
-      suspension = new Progress(rule, slot, cell, null, isOverLimit);
+      suspension = new Progress(rule, slot, cell, null, scan, isOverLimit);
     }
     return isComplete();
   }
 
   /** Ends the evaluation within the corridor rule's search of {@code slot}. */
   void suspendSearch(long slot, CoreSearch search) {
-    suspension = new Progress(Rule.CORRIDOR, slot, 0, search, isOverLimit);
+    suspension = new Progress(Rule.CORRIDOR, slot, 0, search, null, isOverLimit);
   }
 
   /** Returns where to resume, unless the evaluation has a vote or a blocker. */

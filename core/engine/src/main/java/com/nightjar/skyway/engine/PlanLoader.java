@@ -52,8 +52,8 @@ final class PlanLoader implements IndexLoader {
     firstDeferredPosition = queues.unindexed.getFirstPosition();
     while (!queues.unindexed.isEmpty()) {
       TrackedAttempt attempt = queues.unindexed.removeFirst();
-      queues.addDeferred(attempt);
       attempt.footprint = footprints.buildFootprint(attempt.plan, attempt.handle);
+      queues.addDeferred(attempt);
       retention.retainForAttempt(attempt);
       if (!attempt.isInadmissible) {
         remainingAttempts.add(attempt);

@@ -42,7 +42,7 @@ final class ShardEngine implements Engine {
   private final OperatorQuotas quotas;
   private final FootprintBuilder footprints;
   private final EnginePositions positions = new EnginePositions();
-  private final AttemptQueues queues = new AttemptQueues();
+  private final AttemptQueues queues;
   private final StatisticsRecorder statistics = new StatisticsRecorder();
   private final Watermarks watermarks;
   private final Retention retention;
@@ -74,6 +74,7 @@ final class ShardEngine implements Engine {
             config.shard(),
             resources.tiles,
             new CorridorTable(airspace.getConfig(), resources.tiles));
+    queues = new AttemptQueues(new DeferredTiles(footprints.copyBuilder()));
     watermarks = new Watermarks(config.streamCount());
     retention = new Retention(resources, directory.plans, quotas, positions, changes);
     RuleCertificates certificates = new RuleCertificates(classCertificates);
@@ -359,6 +360,11 @@ final class ShardEngine implements Engine {
   @Override
   public DryRun startDryRun(EncodedPlan plan, long position) {
     return reader.startDryRun(plan, position);
+  }
+
+  @Override
+  public DeferralForecast forecastDeferral(EncodedPlan plan) {
+    return reader.forecastDeferral(plan, queues.deferredTiles);
   }
 
   @Override

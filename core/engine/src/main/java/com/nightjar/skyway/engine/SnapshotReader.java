@@ -204,6 +204,34 @@ final class SnapshotReader {
     return new DryRun(evaluator, footprint.copyFootprint(), () -> createView(position));
   }
 
+  DeferralForecast forecastDeferral(EncodedPlan plan, DeferredTiles deferredTiles) {
+    TileFootprint footprint = footprints.buildFootprint(plan, PlanTable.NO_HANDLE);
+    TileFootprint overlap = deferredTiles.selectOverlap(footprint);
+    Evaluation evaluation = evaluateOneSlice(footprint);
+    // The rules of cells are local, so the rest of a large plan cannot make it wait for long.
+    if (evaluation.getSuspension() instanceof Evaluation.Progress progress
+        && progress.rule() != Rule.CORRIDOR) {
+      evaluation = evaluateOneSlice(overlap);
+    }
+    if (evaluation.findVote() == null) {
+      return DeferralForecast.WAITING;
+    }
+    return overlap.areas().isEmpty() && overlap.constraints().isEmpty()
+        ? DeferralForecast.DISJOINT
+        : DeferralForecast.OVERLAPPING;
+  }
+
+  private Evaluation evaluateOneSlice(TileFootprint footprint) {
+    Evaluation evaluation =
+        new Evaluation(
+            createView(positions.appendPosition),
+            footprint,
+            Evaluation.Progress.START,
+            Evaluation.SLICE_COST);
+    evaluator.evaluateRules(evaluation, Evaluator.ALL_RULES);
+    return evaluation;
+  }
+
   /** An admitted plan that is not applied is missing from the history, also if it is deferred. */
   private boolean delaysListing(PlanView view, int handle) {
     return switch (view.getPresence(handle)) {

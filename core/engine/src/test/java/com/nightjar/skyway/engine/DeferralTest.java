@@ -13,6 +13,8 @@ import com.nightjar.skyway.model.AreaSelection;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.Evidence;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Verdict;
 import com.nightjar.skyway.model.Window;
@@ -50,6 +52,31 @@ class DeferralTest {
     assertThat(shard.engine.readOccupancy(CellSet.of(OTHER_OWN_CELL), WINDOW, getPosition(4)))
         .hasSize(1);
     assertThat(shard.engine.readOccupancy(CellSet.of(OWN_CELL), WINDOW, getPosition(4))).isNull();
+  }
+
+  @Test
+  void forecastsOnlyDependentPlansAsWaiting() {
+    Window later = WINDOW.shiftWindow(60_000_000_000L);
+    long disjointCell = Cells.H3.gridRing(OWN_CELL, 30).getFirst();
+
+    assertThat(forecastDeferral(createFlight("a", 1, OWN_CELL)))
+        .isEqualTo(DeferralForecast.WAITING);
+    assertThat(forecastDeferral(createFlight("b", later, 1, OWN_CELL)))
+        .isEqualTo(DeferralForecast.OVERLAPPING);
+    assertThat(forecastDeferral(createFlight("c", 1, disjointCell)))
+        .isEqualTo(DeferralForecast.DISJOINT);
+    admitAttempt(shared);
+    assertThat(forecastDeferral(createFlight("a", 1, OWN_CELL)))
+        .isEqualTo(DeferralForecast.DISJOINT);
+  }
+
+  @Test
+  void forecastsLargePlanByItsOverlapWithDeferredAttempts() {
+    long[] route = ScriptedShard.createScatteredCells(5_000, 1);
+    assertThat(forecastDeferral(createFlight("a", 1, route))).isEqualTo(DeferralForecast.DISJOINT);
+
+    route[0] = OWN_CELL;
+    assertThat(forecastDeferral(createFlight("b", 1, route))).isEqualTo(DeferralForecast.WAITING);
   }
 
   @Test
@@ -188,6 +215,11 @@ class DeferralTest {
 
   private long getUsedBytes() {
     return shard.engine.getStatistics().indexBytes() - shard.engine.getStatistics().freeBytes();
+  }
+
+  private DeferralForecast forecastDeferral(Plan plan) {
+    shard.closeThrough(3);
+    return shard.engine.forecastDeferral(PlanCodec.encodePlan(plan, shard.config.airspace()));
   }
 
   private void admitAttempt(Attempt attempt) {

@@ -175,6 +175,34 @@ class ManyConstraintsTest {
   }
 
   @Test
+  void scatteredFlightUnderManyCapsIsSuspendedWithinPeriod() {
+    long[] route = ScriptedShard.createScatteredCells(2_000, 1);
+    submitCapsOnRoute(route);
+    Attempt closure =
+        shard.submitPlan(
+            ++micros,
+            createConstraints(
+                "closure", new Constraint.NoiseCap(createWindow(0, 1), CellSet.of(route[7]), 40)));
+    Attempt flight = shard.addPlan(++micros, createFlight("a", 1, route));
+
+    assertThat(measureLargestStep(flight)).isLessThan(MAX_STEP_BYTES / 2);
+
+    assertThat(shard.getConflict(flight).core()).isEqualTo(ScriptedShard.listIds(closure));
+  }
+
+  @Test
+  void forecastOfScatteredFlightUnderManyCapsTakesOneSlice() {
+    long[] route = ScriptedShard.createScatteredCells(2_000, 1);
+    submitCapsOnRoute(route);
+    EncodedPlan flight = PlanCodec.encodePlan(createFlight("a", 1, route), shard.config.airspace());
+
+    long startBytes = THREADS.getCurrentThreadAllocatedBytes();
+    assertThat(shard.engine.forecastDeferral(flight)).isEqualTo(DeferralForecast.DISJOINT);
+    assertThat(THREADS.getCurrentThreadAllocatedBytes() - startBytes)
+        .isLessThan(MAX_STEP_BYTES / 2);
+  }
+
+  @Test
   void exitFromManyFreezesIsSuspendedWithinPeriod() {
     CellSet cells = CellSet.of(TILE_CELLS);
     Attempt flight = shard.submitPlan(++micros, createFlight("a", 1, CELL));
@@ -204,6 +232,16 @@ class ManyConstraintsTest {
       ids.add(attempt.getPlan().id());
     }
     return ids;
+  }
+
+  private void submitCapsOnRoute(long[] route) {
+    CellSet cells = CellSet.of(route);
+    for (int index = 0; index < 200; index++) {
+      shard.submitPlan(
+          ++micros,
+          createConstraints(
+              "cap", new Constraint.NoiseCap(createWindow(0, 1 + index), cells, 100)));
+    }
   }
 
   /** Decides {@code attempt}, and returns the most bytes that one step allocated. */

@@ -309,7 +309,7 @@ public final class PlanCodec {
   }
 
   /** Returns whether the plan has a reservation, without decoding any. */
-  static boolean hasReservations(byte[] content) {
+  public static boolean hasReservations(byte[] content) {
     BinaryReader reader = skipToFlags(content);
     Plan.Options _ =
         PlanOptionCodec.readOptions(content, PlanOptionCodec.readFlags(reader), reader);
@@ -322,6 +322,11 @@ public final class PlanCodec {
     BinaryReader reader = skipToNoise(content);
     reader.readVarint();
     return reader;
+  }
+
+  /** Decodes only {@link Plan#isEmergency}. */
+  public static boolean isEmergency(byte[] content) {
+    return (PlanOptionCodec.readFlags(skipToFlags(content)) & PlanOptionCodec.IS_EMERGENCY) != 0;
   }
 
   public static Plan decodePlan(byte[] content) {

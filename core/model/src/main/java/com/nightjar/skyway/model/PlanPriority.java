@@ -68,6 +68,15 @@ public enum PlanPriority {
         nowNanos);
   }
 
+  /** The same, but it does not decode the cells of a new flight. */
+  public static PlanPriority of(EncodedPlan plan, long nowNanos) {
+    byte[] content = plan.content();
+    if (PlanCodec.decodeTargets(content).isEmpty() && PlanCodec.hasReservations(content)) {
+      return PlanCodec.isEmergency(content) ? URGENT : ORDINARY;
+    }
+    return of(plan.decodePlan(), nowNanos);
+  }
+
   /**
    * Returns whether the aircraft of a route that begins at {@code startNanos} may be in the air.
    */

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.simulator;
 
+import com.nightjar.skyway.model.Zones;
 import static com.nightjar.skyway.simulator.ScriptedCluster.SECOND_MICROS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -144,6 +145,55 @@ final class LimitScheduleTest {
     script.loop.runFor(SECOND_MICROS);
     assertThat(script.submitPlan(node, script.createFlight(1, script.getCell(0))).verdict())
         .isNotNull();
+  }
+
+  /** The plans pass the gate before the first of them is deferred. */
+  @Test
+  void decidesIndependentPlansAfterBurstOfDependentOnes() {
+    sendUndecidablePlan();
+    List<Reservation> reservations = new ArrayList<>(createReservations(script.getCell(0), 100_000));
+    reservations.add(new Reservation(CellSet.of(script.getCell(0)), 1, ScriptedCluster.WINDOW));
+    long session =
+        Positions.createPosition(script.cluster.getUnixMicros() + 3 * SECOND_MICROS / 2, 0);
+    assertThat(submitUntilOverloaded(3, reservations, session)).isGreaterThan(100 << 20);
+    script.loop.runFor(4 * SECOND_MICROS);
+
+    long zoneCell = Cells.H3.cellToParent(script.getCell(0), 6);
+    long otherTileCell =
+        Cells.H3.cellToChildren(zoneCell, 7).stream()
+            .filter(tile -> tile != Cells.H3.cellToParent(script.getCell(0), 7))
+            .mapToLong(tile -> Cells.H3.cellToCenterChild(tile, 9))
+            .findFirst()
+            .orElseThrow();
+    assertThat(node.getProcess().getStatus().isHealthy()).isTrue();
+    assertThat(script.awaitStatus(script.sendPlan(node, script.createFlight(1, otherTileCell))))
+        .isEqualTo(Status.ADMITTED);
+    assertThat(script.awaitError(script.sendPlan(node, script.createFlight(3, script.getCell(0)))))
+        .isEqualTo(ErrorCode.OVERLOADED);
+  }
+
+  @Test
+  void acknowledgesDependentEmergencyAndListsOtherPlansAtLimitOfDeferredPlans() {
+    sendUndecidablePlan();
+    List<Reservation> reservations = new ArrayList<>(createReservations(script.getCell(0), 10_000));
+    Reservation contested = new Reservation(CellSet.of(script.getCell(0)), 1, ScriptedCluster.WINDOW);
+    reservations.add(contested);
+    submitUntilOverloaded(3, reservations, Positions.ORIGIN);
+
+    Plan emergency =
+        new Plan("rescue", "a", 3, Noise.SILENT, true, List.of(contested), List.of(), List.of());
+    assertThat(script.awaitResult(script.sendPlan(node, emergency)).verdict()).isNull();
+
+    Reservation otherLayer = new Reservation(contested.cells(), 0b10, contested.window());
+    Plan independent =
+        new Plan("other", "b", 1, Noise.SILENT, false, List.of(otherLayer), List.of(), List.of());
+    script.submitPlan(node, independent);
+    PlanFilter filter = new PlanFilter.ByLabel("other", "b", Zones.getCellZone(script.getCell(0)));
+    ReadResult<PlanPage> page =
+        script.awaitResult(
+            script.sendQuery(node, new Query.Listing(filter, Positions.ORIGIN, Long.MAX_VALUE, 10)));
+    assertThat(page.isStale()).isFalse();
+    assertThat(page.value().records()).hasSize(1);
   }
 
   @Test

@@ -78,21 +78,138 @@ final class OverloadedShardTest {
     assertRecovery(load);
   }
 
-  /** Expects the known issue overloaded-shard-collapses. Each error should be an early 429. */
-  @Test
-  void becomesUnavailableAfterSuddenFifteenfoldLossOfCpuTime() {
-    ShardLoad load = new ShardLoad(3, 2);
+  @ParameterizedTest
+  @CsvSource({"3, 2, 1500", "3, 2, 2500", "3, 12, 800", "5, 4, 1500"})
+  void refusesOnlyWith429WhileWholeShardIsSecondsBehind(
+      int regionCount, int shardCount, int costFactor) {
+    ShardLoad load = new ShardLoad(regionCount, shardCount);
+    if (shardCount > 2) {
+      load.useAllSenders();
+    }
     load.sendPlans(1_000);
-    setCostFactor(load.partNodes, 1_500);
+    setCostFactor(load.partNodes, costFactor);
 
     var exchanges = load.sendPlans(3_000);
+    load.awaitResponses(exchanges);
 
-    assertThat(exchanges)
-        .anyMatch(exchange ->
-            exchange.error != null && exchange.error.getCode() == ErrorCode.UNAVAILABLE);
+    assertOnlyRefusalsWithin(exchanges, SECOND_MICROS);
     setCostFactor(load.partNodes, 0);
     load.script.loop.runFor(5 * SECOND_MICROS);
     load.assertAllDecided(load.sendPlans(200));
+  }
+
+  /** Expects the known issue overloaded-shard-collapses. Each error should be an early 429. */
+  @Test
+  void leavesOutcomesUnknownAfterSuddenFiftyfoldLossOfCpuTime() {
+    ShardLoad load = new ShardLoad(3, 2);
+    load.sendPlans(1_000);
+    setCostFactor(load.partNodes, 5_000);
+
+    var exchanges = load.sendPlans(1_000);
+    load.awaitResponses(exchanges);
+
+    assertThat(exchanges)
+        .anyMatch(exchange ->
+            exchange.error != null && exchange.error.getCode() == ErrorCode.OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void refusesOnlyOrdinaryPlansWhileSingleShardIsSecondsBehind() {
+    ShardLoad load = new ShardLoad(3, 1);
+    SimulatedNode home = load.partNodes.getFirst();
+    setCostFactor(load.partNodes, 200);
+
+    List<History.Exchange<Submission, Acknowledgement>> flights = new ArrayList<>();
+    List<History.Exchange<Submission, Acknowledgement>> emergencies = new ArrayList<>();
+    for (int index = 0; index < 60; index++) {
+      flights.addAll(load.sendPlans(100));
+      emergencies.add(load.script.sendPlan(home, load.createCrossingFlight(home, "rescue", true)));
+    }
+    load.awaitResponses(flights);
+    load.awaitResponses(emergencies);
+
+    // Without admission control, a burst of these costly entries is a step of a second.
+    assertOnlyRefusalsWithin(flights, 2 * SECOND_MICROS);
+    assertThat(emergencies).allSatisfy(exchange -> assertVerdictWithin(exchange, 6 * SECOND_MICROS));
+  }
+
+  /** Its clients are faster at another region. */
+  @Test
+  void answers503IfOnlyThisNodeIsSecondsBehind() {
+    ShardLoad load = new ShardLoad(3, 1);
+    setCostFactor(load.senders, 1_500);
+
+    var exchanges = load.sendPlans(4_000);
+
+    assertThat(exchanges)
+        .filteredOn(exchange -> exchange.error != null)
+        .extracting(exchange -> Objects.requireNonNull(exchange.error).getCode())
+        .contains(ErrorCode.UNAVAILABLE)
+        .doesNotContain(ErrorCode.OVERLOADED);
+  }
+
+  /** With 12 shards, the small operator's node also stamps a share of the other's plans. */
+  @ParameterizedTest
+  @CsvSource({"2, 200, 50, 500000", "2, 800, 100, 2500000", "12, 200, 250, 700000"})
+  void decidesAllPlansOfSmallOperator(
+      int shardCount, int costFactor, int intervalPlanCount, long limitMicros) {
+    ShardLoad load = new ShardLoad(3, shardCount);
+    if (shardCount > 2) {
+      load.useAllSenders();
+    }
+    SimulatedNode home = load.senders.getFirst();
+    load.sendPlans(1_000);
+    setCostFactor(load.partNodes, costFactor);
+
+    List<History.Exchange<Submission, Acknowledgement>> excess = new ArrayList<>();
+    List<History.Exchange<Submission, Acknowledgement>> exchanges = new ArrayList<>();
+    while (excess.size() < 5_000) {
+      excess.addAll(load.sendPlans(intervalPlanCount));
+      exchanges.add(load.script.sendPlan(home, load.createCrossingFlight(home, "small", false)));
+    }
+    load.awaitResponses(excess);
+    load.awaitResponses(exchanges);
+
+    assertOnlyRefusalsWithin(excess, SECOND_MICROS);
+    assertThat(exchanges).allSatisfy(exchange -> assertVerdictWithin(exchange, limitMicros));
+  }
+
+  @Test
+  void dividesCapacityEquallyBetweenLargeOperators() {
+    ShardLoad load = new ShardLoad(3, 2);
+    SimulatedNode home = load.senders.getFirst();
+    setCostFactor(load.partNodes, 400);
+    load.sendPlans(2_000);
+
+    List<History.Exchange<Submission, Acknowledgement>> exchanges = new ArrayList<>();
+    for (int index = 0; index < 800; index++) {
+      load.sendPlans(5);
+      exchanges.add(load.script.sendPlan(home, load.createCrossingFlight(home, "medium", false)));
+    }
+    load.awaitResponses(exchanges);
+
+    // The shard decides 1,000 plans in these 4 s.
+    assertVerdicts(exchanges, 400, SECOND_MICROS);
+  }
+
+  @Test
+  void decidesOtherOperatorsPlansWhileEmergenciesExhaustReserve() {
+    ShardLoad load = new ShardLoad(3, 2);
+    SimulatedNode home = load.senders.getFirst();
+    setCostFactor(load.partNodes, 200);
+
+    List<History.Exchange<Submission, Acknowledgement>> exchanges = new ArrayList<>();
+    for (int index = 0; index < 4_000; index++) {
+      load.script.sendPlan(home, load.createCrossingFlight(home, "large", true));
+      if (index % 100 == 0) {
+        exchanges.add(
+            load.script.sendPlan(home, load.createCrossingFlight(home, "small", index % 200 == 0)));
+      }
+      load.script.loop.runFor(ShardLoad.PLAN_INTERVAL_MICROS);
+    }
+    load.awaitResponses(exchanges);
+
+    assertThat(exchanges).allSatisfy(exchange -> assertVerdictWithin(exchange, 2 * SECOND_MICROS));
   }
 
   @ParameterizedTest

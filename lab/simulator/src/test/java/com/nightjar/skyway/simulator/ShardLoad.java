@@ -43,7 +43,7 @@ final class ShardLoad {
     script.loop.runFor(5 * SECOND_MICROS);
     cellByShard = findCells(script.cluster.getAirspace().getShardMap());
     partNodes = script.cluster.listGroup(script.getNode(0, 0));
-    senders.add(script.getNode(1, 0));
+    senders.add(script.getNode(Math.min(1, shardCount - 1), 0));
     for (SimulatedNode node : script.cluster.getNodes()) {
       script.sendPlan(node, createCrossingFlight(node));
     }
@@ -103,6 +103,19 @@ final class ShardLoad {
 
   Plan createCrossingFlight(SimulatedNode home) {
     return createFlight(getShard(home), 0);
+  }
+
+  Plan createCrossingFlight(SimulatedNode home, String operator, boolean isEmergency) {
+    Plan flight = createCrossingFlight(home);
+    return new Plan(
+        operator,
+        flight.reference(),
+        flight.units(),
+        flight.noiseDb(),
+        isEmergency,
+        flight.reservations(),
+        List.of(),
+        List.of());
   }
 
   List<History.Exchange<Submission, Acknowledgement>> sendPlans(int count) {

@@ -8,7 +8,6 @@ import com.nightjar.skyway.replica.status.Grant;
 import com.nightjar.skyway.replica.status.LoadReport;
 import com.nightjar.skyway.replica.status.NodeLoads;
 import com.nightjar.skyway.replica.status.PartitionProgress;
-import com.nightjar.skyway.replica.status.SequencerReport;
 import com.nightjar.skyway.replica.status.StatusRegistry;
 import java.util.Arrays;
 
@@ -61,26 +60,31 @@ public final class DelayExchange {
     long sampleMicros = registry.getQueueDelayMicros();
     long delayMicros = Math.min(sampleMicros, previousSampleMicros);
     NodeLoads loads = registry.getLoads();
-    boolean isGranting =
-        config.topology().getShardCount() > 1 && registry.isVersionActive(ClusterVersion.V6);
+    boolean hasBacklogReports = registry.isVersionActive(ClusterVersion.V6);
+    boolean isGranting = hasBacklogReports && config.topology().getShardCount() > 1;
     long backlogMicros =
-        isGranting
+        hasBacklogReports
             ? measureBacklogMicros(nowMicros)
             : estimator.estimateBacklogMicros(sampleMicros, loads.getEntryCount(), nowMicros);
     PeerMessage.DelayReport report =
         new PeerMessage.DelayReport(clampMicros(delayMicros), clampMicros(backlogMicros));
     recordReport(config.getRegion(), report, nowMicros);
     registry.publishGroupDelay(groupDelay.getDelayMicros(nowMicros));
+    registry.publishMajorityBacklog(
+        hasBacklogReports && registry.hasMajority()
+            ? groupBacklog.getConfirmedBacklogMicros(this::isLive, nowMicros)
+            : 0);
     loads.publishGrant(isGranting ? createGrant(backlogMicros, nowMicros) : null, nowMicros);
     loads.publishBacklog(
         clampMicros(sampleMicros),
-        isGranting
+        hasBacklogReports
             ? LoadReport.ALL_PARTS
             : throttle.updateShare(groupEstimate.getQuorumDelayMicros(nowMicros), nowMicros));
     boolean isDelayed = Math.max(delayMicros, previousDelayMicros) >= MIN_REPORTED_DELAY_MICROS;
     for (int region = 0; region < config.getRegionCount(); region++) {
       if (region != config.getRegion()
-          && (isDelayed || (isGranting && isBacklogReportDue(region, backlogMicros, nowMicros)))) {
+          && (isDelayed
+              || (hasBacklogReports && isBacklogReportDue(region, backlogMicros, nowMicros)))) {
         nextReportMicrosByRegion[region] = nowMicros + LONG_REPORT_INTERVAL_MICROS;
         outbox.sendToNode(config.getPeerNode(region), report);
       }
@@ -102,13 +106,14 @@ public final class DelayExchange {
   }
 
   private Grant createGrant(long backlogMicros, long nowMicros) {
-    SequencerReport report = registry.getReport();
-    long majorityBacklogMicros =
-        groupBacklog.getMajorityBacklogMicros(
-            region -> region == config.getRegion() || report.isPeerTimely(region),
-            backlogMicros,
-            nowMicros);
-    return issuer.createGrant(backlogMicros, majorityBacklogMicros, nowMicros);
+    return issuer.createGrant(
+        backlogMicros,
+        groupBacklog.getMajorityBacklogMicros(this::isLive, backlogMicros, nowMicros),
+        nowMicros);
+  }
+
+  private boolean isLive(int region) {
+    return region == config.getRegion() || registry.getReport().isPeerTimely(region);
   }
 
   private boolean isBacklogReportDue(int region, long backlogMicros, long nowMicros) {

@@ -74,6 +74,7 @@ final class GrantIssuer {
         Math.clamp(majorityDelayMicros, 0, Integer.MAX_VALUE),
         Math.clamp(
             creditBudget / localSenderCount / config.getRegionCount(), 1, MAX_BASE_CREDIT_COUNT),
+        (int) (entriesPerSecond / localSenderCount / config.getRegionCount()),
         Math.clamp(requestBudget / localSenderCount, 1, REQUESTS_PER_SECOND),
         isCongested,
         isLoaded,

@@ -132,7 +132,7 @@ public final class HandoffPlanner {
         long delayMicros =
             Math.max(
                 Math.max(report.delayMicros(), report.queueDelayMicros()),
-                registry.getGroupDelayMicros());
+                Math.max(registry.getGroupDelayMicros(), registry.getMajorityBacklogMicros()));
         // A node with a lead forwards its plans, which takes half of the detour anyway.
         long forwardMicros =
             Math.min(replication.watermarkLeadMicros(), stream.minRoundTripMicros() / 2);

@@ -153,7 +153,9 @@ final class RemoteCalls {
           isResendDue || !directory.isConfirmed(call.node)
               ? directory.chooseNode(call.shard, call.disconnectedNodes)
               : call.node;
-      if (nowMicros > call.deadlineMicros || !directory.isResponsive(node)) {
+      // A handoff returns to this node, whose own long step is no failure.
+      if (nowMicros > call.deadlineMicros
+          || (node != config.nodeIndex() && !directory.isResponsive(node))) {
         expiredCalls.add(call);
         iterator.remove();
       } else if (isResendDue || node != call.node) {

@@ -192,7 +192,7 @@ public final class FilterRules {
         || area.isConstrainedBy(plan, airspace);
   }
 
-  private static boolean mayAffectOthers(Plan plan) {
+  static boolean mayAffectOthers(Plan plan) {
     return !plan.replaces().isEmpty() || !Closures.listClosures(plan).isEmpty();
   }
 

@@ -31,7 +31,7 @@ public final class HistoryReader {
   /** Further scans wait for the next step, so that a lookup waits for no more than one page. */
   private static final long MAX_STEP_SCAN_MICROS = 1_000;
 
-  private final Airspace airspace;
+  private final DeferredOverlap overlap;
   private final int partition;
   private final PlanStore store;
   private final StatusRegistry registry;
@@ -50,7 +50,7 @@ public final class HistoryReader {
       StatusRegistry registry,
       Outbox outbox,
       ReadOnlyGuard guard) {
-    airspace = config.airspace();
+    overlap = new DeferredOverlap(store, config.airspace());
     this.guard = guard;
     this.partition = partition;
     this.store = store;
@@ -132,6 +132,9 @@ public final class HistoryReader {
     }
     long startMicros = registry.getMonotonicMicros();
     long exactPosition = findExactPosition(read, progress);
+    if (exactPosition == DeferredOverlap.UNKNOWN_POSITION) {
+      return null;
+    }
     long position = read.bound().choosePosition(exactPosition);
     registry.getGenerationRange().requirePosition(position);
     if (read.query() instanceof Query.StoredPlan(PlanId id)) {
@@ -173,8 +176,7 @@ public final class HistoryReader {
             || read.bound().mode() == ReadBound.Mode.UNORDERED
             || listing.filter() instanceof PlanFilter.AtPositions
         ? progress.appendPosition()
-        : new DeferredOverlap(store, airspace, listing.filter())
-            .findExactPosition(progress.appendPosition());
+        : overlap.findExactPosition(listing.filter(), progress.appendPosition());
   }
 
   private PlanState createPlanState(@Nullable DecidedPlan plan, long position) {

@@ -56,6 +56,8 @@ public sealed interface PartitionRequest<T> {
 
   /** A request that may save a plan. */
   sealed interface Write extends PartitionRequest<Acknowledgement> {
+    EncodedPlan plan();
+
     long waitMillis();
 
     long until();

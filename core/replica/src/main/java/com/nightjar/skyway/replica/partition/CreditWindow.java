@@ -80,6 +80,11 @@ final class CreditWindow {
     return size;
   }
 
+  /** Returns the mean number of credits that have recently returned in a second. */
+  double getReturnRate() {
+    return 1e6 * smoothedReturnedCount / SMOOTHING_MICROS;
+  }
+
   long getOutstandingCount() {
     return outstandingCount;
   }

@@ -66,7 +66,7 @@ final class InFlightBudget {
     // Bookings must not keep out a closure or an emergency.
     if (chargedBytes > maxBytes
         && (chargedBytes - charges.getLast().byteCount() > maxBytes + minBytes
-            || !SubmissionGate.mayUseReserve(plan.submit.plan().decodePlan()))) {
+            || !plan.getPriority().mayUseReserve())) {
       throw new RequestException(
           ErrorCode.OVERLOADED,
           "the large plans in flight may need %d bytes of memory, and the limit is %d; the plan is not saved"

@@ -1,26 +1,24 @@
 package com.nightjar.skyway.replica.partition;
 
 import com.nightjar.skyway.model.ErrorCode;
-import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.replica.IntervalTimer;
 import com.nightjar.skyway.replica.ReplicaConfig;
-import com.nightjar.skyway.replica.message.PartitionRequest;
 import com.nightjar.skyway.replica.peer.ShardDirectory;
 import com.nightjar.skyway.replica.status.Counter;
 import com.nightjar.skyway.replica.status.Counters;
 import com.nightjar.skyway.replica.status.Grant;
 import com.nightjar.skyway.replica.status.NodeLoads;
-import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
 
 /**
  * Lets a new plan be stamped once each of its shards has a credit for it. Plans wait through a
- * stall or a burst. Once one has waited too long, the excess for that shard is refused at once. See
- * journal/shard-credits.md.
+ * stall or a burst. Once one has waited too long, the excess for that shard is refused at once, to
+ * the operators beyond their share. See journal/shard-credits.md.
  */
 final class PartCredits {
   /** The longest wait in a queue that shrinks, as after a burst or a stall. */
@@ -46,34 +44,29 @@ final class PartCredits {
   /** Below this delay, admission control alone limits the plans of the partition's own shard. */
   private static final long MAX_OWN_DELAY_MICROS = 200_000;
 
-  /** Urgent plans and amendments may exceed twice the window by this many credits. */
+  /** A plan that may use the reserve can exceed twice the window by this many credits. */
   private static final int MIN_RESERVE_COUNT = 16;
 
-  /** A plan takes one more credit for each this many bytes. */
-  private static final int BYTES_PER_CREDIT = 512;
+  /** The longest wait of a plan that may use the reserve, or whose operator is within its share. */
+  private static final long MAX_GUARANTEED_WAIT_MICROS = 4_000_000;
+
+  private static final long EXPIRY_INTERVAL_MICROS = 2_000;
 
   /** It stands for the grant of a node that has sent nothing yet. */
-  private static final Grant FIRST_GRANT = new Grant(0, 16, 0, false, false, false);
-
-  private enum Priority {
-    /** It uses the reserve, precedes the other waiting plans, and is never refused with 429. */
-    URGENT,
-    /** It uses the reserve. */
-    AMENDMENT,
-    ORDINARY
-  }
-
-  private record WaitingPlan(PendingPlan plan, int[] shards, Priority priority) {}
+  private static final Grant FIRST_GRANT = new Grant(0, 16, 0, 0, false, false, false);
 
   private static final class Account {
     final CreditWindow window = new CreditWindow();
-    final ArrayDeque<WaitingPlan> urgentPlans = new ArrayDeque<>(0);
-    final ArrayDeque<WaitingPlan> otherPlans = new ArrayDeque<>(0);
+    final CreditQueue queue = new CreditQueue();
+
+    /** Until then, the queue gets the arrival of each plan. */
+    long contentionEndMicros = Long.MIN_VALUE;
+
     long sheddingEndMicros = Long.MIN_VALUE;
     long stallMicros = Long.MIN_VALUE / 2;
     long peakMicros;
 
-    /** The highest size of {@link #otherPlans} since it was empty. */
+    /** The highest number of ordinary plans in {@link #queue} since it was empty. */
     int peakCount;
 
     boolean isLimited;
@@ -89,19 +82,26 @@ final class PartCredits {
       }
       nextReleaseMicros =
           Math.clamp(nextReleaseMicros, nowMicros - PACING_MICROS / 8, nowMicros)
-              + PACING_MICROS * countCredits(plan) / Math.max(countCredits(plan), window.getSize());
+              + PACING_MICROS
+                  * plan.getCreditCount()
+                  / Math.max(plan.getCreditCount(), window.getSize());
       return true;
+    }
+
+    /** While other plans wait for the reserve, it is for any plan that has had its turn. */
+    boolean hasReserveCredit(PendingPlan plan, boolean hasWaited) {
+      return hasCredit(/* mayUseReserve= */ true)
+          && (queue.hasReservePlan() ? hasWaited : plan.getPriority().mayUseReserve());
     }
 
     boolean isShedding(long nowMicros) {
       return isCongested && nowMicros < sheddingEndMicros;
     }
 
-    boolean hasCredit(Priority priority) {
+    boolean hasCredit(boolean mayUseReserve) {
       long size = window.getSize();
       return !isLimited
-          || window.getOutstandingCount()
-              < (priority == Priority.ORDINARY ? size : 2 * size + MIN_RESERVE_COUNT);
+          || window.getOutstandingCount() < (mayUseReserve ? 2 * size + MIN_RESERVE_COUNT : size);
     }
   }
 
@@ -112,8 +112,10 @@ final class PartCredits {
   private final Account[] accountByShard;
   private final BitSet shardsWithWaitingPlans = new BitSet();
 
-  /** The latest {@link Account#sheddingEndMicros}. */
-  private long sheddingEndMicros = Long.MIN_VALUE;
+  private final IntervalTimer expiryTimer = new IntervalTimer(EXPIRY_INTERVAL_MICROS);
+
+  /** The latest {@link Account#contentionEndMicros}. */
+  private long contentionEndMicros = Long.MIN_VALUE;
 
   PartCredits(ReplicaConfig config, NodeLoads loads, ShardDirectory directory, Counters counters) {
     this.config = config;
@@ -125,35 +127,33 @@ final class PartCredits {
   }
 
   /** Raises {@link RequestException} if the plan would wait for a shard that stays overloaded. */
-  void requireShortWait(PartitionRequest.Submit submit, long nowMicros) {
-    if (nowMicros >= sheddingEndMicros) {
+  void requireShortWait(PendingPlan plan, long nowMicros) {
+    if (nowMicros >= contentionEndMicros) {
       return;
     }
-    for (int shard : config.shardMap().listShards(submit.zones())) {
+    int refusingShard = -1;
+    for (int shard : config.shardMap().listShards(plan.submit.zones())) {
       Account account = accountByShard[shard];
-      if (account.isShedding(nowMicros)
-          && account.otherPlans.size() > account.window.getSize() / 4) {
-        Priority priority = getPriority(submit);
-        if (priority == Priority.ORDINARY
-            || (priority == Priority.AMENDMENT && !account.hasCredit(priority))) {
-          throw recordRefusal(shard, nowMicros);
+      if (nowMicros < account.contentionEndMicros) {
+        account.queue.recordArrival(plan, nowMicros);
+        long size = account.window.getSize();
+        if (account.isShedding(nowMicros)
+            && (account.queue.isFlowFull(plan, size / 4) || account.queue.getOrdinaryCount() > size)
+            && !isGuaranteed(account, plan, nowMicros)) {
+          refusingShard = shard;
         }
       }
+    }
+    if (refusingShard >= 0) {
+      throw recordRefusal(refusingShard, nowMicros);
     }
   }
 
   /** Takes the credits of a new plan. Otherwise it returns false, and the plan waits. */
   boolean chargePlan(PendingPlan plan, long nowMicros) {
-    if (accountByShard.length == 1) {
-      return true;
-    }
-    int[] shards = config.shardMap().listShards(plan.submit.zones());
-    if (findBlockingShard(shards, Priority.ORDINARY, -1, nowMicros) < 0) {
-      takeCredits(plan, shards, nowMicros);
-      return true;
-    }
-    return chargeOrQueuePlan(
-        new WaitingPlan(plan, shards, getPriority(plan.submit)), -1, nowMicros);
+    return accountByShard.length == 1
+        || chargeOrQueuePlan(
+            plan, config.shardMap().listShards(plan.submit.zones()), -1, nowMicros);
   }
 
   /** Passes on the waiting plans that have got their credits, and those that are refused. */
@@ -161,101 +161,123 @@ final class PartCredits {
       long nowMicros,
       Consumer<PendingPlan> onCharged,
       BiConsumer<PendingPlan, RequestException> onRefused) {
+    if (shardsWithWaitingPlans.isEmpty()) {
+      return;
+    }
+    boolean isExpiryDue = expiryTimer.pollExpiry(nowMicros);
     for (int shard = shardsWithWaitingPlans.nextSetBit(0);
         shard >= 0;
         shard = shardsWithWaitingPlans.nextSetBit(shard + 1)) {
       Account account = updateAccount(shard, nowMicros);
-      pollQueue(shard, account.urgentPlans, nowMicros, onCharged, onRefused);
-      pollQueue(shard, account.otherPlans, nowMicros, onCharged, onRefused);
-      if (account.urgentPlans.isEmpty() && account.otherPlans.isEmpty()) {
+      releasePlans(shard, nowMicros, onCharged);
+      if (isExpiryDue) {
+        refuseExpiredPlans(shard, nowMicros, onRefused);
+      }
+      if (account.queue.isEmpty()) {
         shardsWithWaitingPlans.clear(shard);
       } else {
+        recordContention(account, nowMicros);
         directory.requestGrant(shard);
       }
     }
   }
 
-  private void pollQueue(
-      int shard,
-      ArrayDeque<WaitingPlan> queue,
-      long nowMicros,
-      Consumer<PendingPlan> onCharged,
-      BiConsumer<PendingPlan, RequestException> onRefused) {
+  private void releasePlans(int shard, long nowMicros, Consumer<PendingPlan> onCharged) {
     Account account = accountByShard[shard];
-    while (queue.peek() instanceof WaitingPlan waiting) {
+    while (account.queue.peekPlan() instanceof CreditQueue.WaitingPlan waiting) {
       PendingPlan plan = waiting.plan();
-      if (plan.isRemoved || plan.isAcknowledged()) {
-        queue.remove();
-      } else if (account.hasCredit(waiting.priority())
-          && (waiting.priority() == Priority.URGENT || account.pacePlan(plan, nowMicros))) {
-        if (chargeOrQueuePlan(queue.remove(), shard, nowMicros)) {
-          onCharged.accept(plan);
-        }
-      } else if (findRefusal(shard, waiting, nowMicros) instanceof RequestException refusal) {
-        onRefused.accept(queue.remove().plan(), refusal);
-      } else {
+      // While the reserve is in full use, ordinary plans get their turns in it, or they would
+      // starve.
+      if (isWaiting(plan)
+          && !(account.queue.hasReservePlan()
+              ? account.hasCredit(/* mayUseReserve= */ true)
+              : account.hasCredit(/* mayUseReserve= */ false)
+                  && account.pacePlan(plan, nowMicros))) {
         return;
+      }
+      account.queue.removeDuePlan();
+      if (isWaiting(plan) && chargeOrQueuePlan(plan, waiting.shards(), shard, nowMicros)) {
+        onCharged.accept(plan);
       }
     }
   }
 
-  private @Nullable RequestException findRefusal(int shard, WaitingPlan waiting, long nowMicros) {
-    if (!directory.isShardAvailable(shard)) {
-      return createUnavailableError(shard);
-    }
-    long waitMicros = nowMicros - waiting.plan().startMicros;
-    if (waiting.priority() == Priority.URGENT) {
-      return waitMicros > PendingSubmissions.MIN_ACKNOWLEDGEMENT_TIMEOUT_MICROS
-          ? createRefusal(ErrorCode.UNAVAILABLE, shard)
-          : null;
-    }
+  private void refuseExpiredPlans(
+      int shard, long nowMicros, BiConsumer<PendingPlan, RequestException> onRefused) {
     Account account = accountByShard[shard];
+    boolean isAvailable = directory.isShardAvailable(shard);
     boolean isOverloaded =
         nowMicros - account.stallMicros > MAX_OVERLOAD_WAIT_MICROS
             && (account.isShedding(nowMicros)
                 || nowMicros - account.peakMicros < PEAK_TIMEOUT_MICROS);
-    if (waitMicros <= (isOverloaded ? MAX_OVERLOAD_WAIT_MICROS : MAX_WAIT_MICROS)) {
-      return null;
+    long maxWaitMicros = isOverloaded ? MAX_OVERLOAD_WAIT_MICROS : MAX_WAIT_MICROS;
+    Predicate<PendingPlan> isExpired =
+        plan -> {
+          long waitMicros = nowMicros - plan.startMicros;
+          return !isAvailable
+              || waitMicros > MAX_GUARANTEED_WAIT_MICROS
+              || (waitMicros > maxWaitMicros && !isGuaranteed(account, plan, nowMicros));
+        };
+    boolean isSilent = !isAvailable || (account.stallMicros == nowMicros && !account.isCongested);
+    for (CreditQueue.WaitingPlan waiting : account.queue.removeExpiredPlans(isExpired)) {
+      if (isWaiting(waiting.plan())) {
+        onRefused.accept(
+            waiting.plan(),
+            isSilent ? createUnavailableError(shard) : recordRefusal(shard, nowMicros));
+      }
     }
-    return account.stallMicros == nowMicros && !account.isCongested
-        ? createUnavailableError(shard)
-        : recordRefusal(shard, nowMicros);
+  }
+
+  private static boolean isWaiting(PendingPlan plan) {
+    return !plan.isRemoved && !plan.isAcknowledged();
+  }
+
+  private static boolean isGuaranteed(Account account, PendingPlan plan, long nowMicros) {
+    return plan.getPriority().mayUseReserve() || account.queue.isWithinShare(plan, nowMicros);
   }
 
   /** The plan has already passed the queue of {@code passedShard}, unless that is -1. */
-  private boolean chargeOrQueuePlan(WaitingPlan waiting, int passedShard, long nowMicros) {
-    int shard = findBlockingShard(waiting.shards(), waiting.priority(), passedShard, nowMicros);
+  private boolean chargeOrQueuePlan(
+      PendingPlan plan, int[] shards, int passedShard, long nowMicros) {
+    int shard = findBlockingShard(plan, shards, passedShard, nowMicros);
     if (shard < 0) {
-      takeCredits(waiting.plan(), waiting.shards(), nowMicros);
+      for (int chargedShard : shards) {
+        accountByShard[chargedShard].window.takeCredits(plan.getCreditCount(), nowMicros);
+      }
       return true;
     }
     Account account = accountByShard[shard];
-    ArrayDeque<WaitingPlan> queue =
-        waiting.priority() == Priority.URGENT ? account.urgentPlans : account.otherPlans;
-    if (passedShard < 0) {
-      queue.addLast(waiting);
-    } else {
-      queue.addFirst(waiting);
-    }
-    if (!shardsWithWaitingPlans.get(shard) || account.otherPlans.size() > account.peakCount) {
-      account.peakCount = account.otherPlans.size();
+    account.queue.addPlan(new CreditQueue.WaitingPlan(plan, shards), passedShard >= 0);
+    if (!shardsWithWaitingPlans.get(shard)
+        || account.queue.getOrdinaryCount() > account.peakCount) {
+      account.peakCount = account.queue.getOrdinaryCount();
       account.peakMicros = nowMicros;
     }
     shardsWithWaitingPlans.set(shard);
+    recordContention(account, nowMicros);
     return false;
   }
 
   /** Returns a shard that has no credit, or that earlier plans wait for, or else -1. */
-  private int findBlockingShard(int[] shards, Priority priority, int passedShard, long nowMicros) {
-    boolean mayOvertake = passedShard >= 0 || priority != Priority.ORDINARY;
+  private int findBlockingShard(PendingPlan plan, int[] shards, int passedShard, long nowMicros) {
     for (int shard : shards) {
-      if (shard != passedShard
-          && (!updateAccount(shard, nowMicros).hasCredit(priority)
-              || (!mayOvertake && shardsWithWaitingPlans.get(shard)))) {
+      if (shard == passedShard) {
+        continue;
+      }
+      Account account = updateAccount(shard, nowMicros);
+      boolean hasOrdinaryCredit =
+          account.hasCredit(/* mayUseReserve= */ false)
+              && (passedShard >= 0 || !shardsWithWaitingPlans.get(shard));
+      if (!hasOrdinaryCredit && !account.hasReserveCredit(plan, passedShard >= 0)) {
         return shard;
       }
     }
     return -1;
+  }
+
+  private void recordContention(Account account, long nowMicros) {
+    contentionEndMicros = nowMicros + SHEDDING_TIMEOUT_MICROS;
+    account.contentionEndMicros = contentionEndMicros;
   }
 
   private Account updateAccount(int shard, long nowMicros) {
@@ -290,6 +312,10 @@ final class PartCredits {
             ? CreditWindow.Mode.CONGESTED
             : isBurst ? CreditWindow.Mode.BURST : CreditWindow.Mode.NORMAL,
         nowMicros);
+    if (nowMicros < account.contentionEndMicros) {
+      account.queue.updateShares(
+          Math.max(applied.creditsPerSecond(), account.window.getReturnRate()), nowMicros);
+    }
     account.isLimited =
         grant != null
             && (shard != config.getShard()
@@ -299,21 +325,11 @@ final class PartCredits {
     return account;
   }
 
-  private void takeCredits(PendingPlan plan, int[] shards, long nowMicros) {
-    for (int shard : shards) {
-      accountByShard[shard].window.takeCredits(countCredits(plan), nowMicros);
-    }
-  }
-
-  private static int countCredits(PendingPlan plan) {
-    return 1 + plan.submit.plan().content().length / BYTES_PER_CREDIT;
-  }
-
   private RequestException recordRefusal(int shard, long nowMicros) {
-    sheddingEndMicros = nowMicros + SHEDDING_TIMEOUT_MICROS;
-    accountByShard[shard].sheddingEndMicros = sheddingEndMicros;
+    accountByShard[shard].sheddingEndMicros = nowMicros + SHEDDING_TIMEOUT_MICROS;
+    recordContention(accountByShard[shard], nowMicros);
     counters.incrementCounter(Counter.CROSSING_REFUSALS);
-    return createRefusal(ErrorCode.OVERLOADED, shard);
+    return createRefusal(shard);
   }
 
   private static RequestException createUnavailableError(int shard) {
@@ -321,16 +337,9 @@ final class PartCredits {
         ErrorCode.UNAVAILABLE, ShardDirectory.formatUnavailableMessage(shard));
   }
 
-  static RequestException createRefusal(ErrorCode code, int shard) {
+  static RequestException createRefusal(int shard) {
     return new RequestException(
-        code, "the plan touches shard " + shard + ", which is overloaded; the plan is not saved");
-  }
-
-  private static Priority getPriority(PartitionRequest.Submit submit) {
-    Plan plan = submit.plan().decodePlan();
-    if (SubmissionGate.mayUseReserve(plan)) {
-      return Priority.URGENT;
-    }
-    return plan.replaces().isEmpty() ? Priority.ORDINARY : Priority.AMENDMENT;
+        ErrorCode.OVERLOADED,
+        "the plan touches shard " + shard + ", which is overloaded; the plan is not saved");
   }
 }

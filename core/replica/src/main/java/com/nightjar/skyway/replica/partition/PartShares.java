@@ -1,11 +1,7 @@
 package com.nightjar.skyway.replica.partition;
 
-import com.nightjar.skyway.model.EncodedPlan;
-import com.nightjar.skyway.model.ErrorCode;
-import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.ShardMap;
-import com.nightjar.skyway.replica.message.PartitionRequest;
 import com.nightjar.skyway.replica.peer.ShardDirectory;
 import com.nightjar.skyway.replica.status.Counter;
 import com.nightjar.skyway.replica.status.Counters;
@@ -25,9 +21,6 @@ final class PartShares {
   /** A partition may always send this many plans a second to a shard, and as many at once. */
   private static final double MIN_RATE = 4;
 
-  /** As in admission control, a change of an existing flight has this multiple of the share. */
-  private static final int AMENDMENT_WEIGHT = 16;
-
   private final ShardMap shardMap;
   private final ShardDirectory directory;
   private final Counters counters;
@@ -44,30 +37,26 @@ final class PartShares {
   }
 
   /** Takes a credit of each overloaded shard of a new plan, or raises {@link RequestException}. */
-  void chargePlan(PartitionRequest.Submit submit, long groupDelayMicros, long nowMicros) {
+  void chargePlan(PendingPlan plan, long groupDelayMicros, long nowMicros) {
     if (shardMap.shardCount() == 1) {
       return;
     }
-    if (groupDelayMicros > MAX_GROUP_DELAY_MICROS
-        && !SubmissionGate.mayUseReserve(submit.plan().decodePlan())) {
+    if (groupDelayMicros > MAX_GROUP_DELAY_MICROS && !plan.getPriority().mayUseReserve()) {
       throw SubmissionGate.createOverloadedError();
     }
-    for (int shard : shardMap.listShards(submit.zones())) {
+    for (int shard : shardMap.listShards(plan.submit.zones())) {
       int permille = directory.getPartPermille(shard);
-      if (permille < LoadReport.ALL_PARTS
-          && !takeCredit(submit.plan(), shard, permille, nowMicros)) {
+      if (permille < LoadReport.ALL_PARTS && !takeCredit(plan, shard, permille, nowMicros)) {
         counters.incrementCounter(Counter.CROSSING_REFUSALS);
-        throw PartCredits.createRefusal(ErrorCode.OVERLOADED, shard);
+        throw PartCredits.createRefusal(shard);
       }
     }
   }
 
-  private boolean takeCredit(EncodedPlan encoded, int shard, int permille, long nowMicros) {
-    Plan plan = encoded.decodePlan();
-    if (SubmissionGate.mayUseReserve(plan)) {
+  private boolean takeCredit(PendingPlan plan, int shard, int permille, long nowMicros) {
+    if (plan.getPriority().mayUseReserve()) {
       return true;
     }
-    double price = plan.replaces().isEmpty() ? 1 : 1.0 / AMENDMENT_WEIGHT;
     double credits =
         Math.min(
             MIN_RATE,
@@ -75,7 +64,7 @@ final class PartShares {
                 + (double) permille / LoadReport.ALL_PARTS
                 + MIN_RATE * (nowMicros - updateMicrosByShard[shard]) / 1e6);
     updateMicrosByShard[shard] = nowMicros;
-    creditsByShard[shard] = credits >= price ? credits - price : credits;
-    return credits >= price;
+    creditsByShard[shard] = credits >= 1 ? credits - 1 : credits;
+    return credits >= 1;
   }
 }

@@ -5,6 +5,7 @@ import com.nightjar.skyway.engine.Engine;
 import com.nightjar.skyway.engine.EngineConfig;
 import com.nightjar.skyway.engine.EngineListener;
 import com.nightjar.skyway.engine.EngineStatistics;
+import com.nightjar.skyway.model.ClusterVersion;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Evidence;
@@ -222,6 +223,7 @@ public final class Partition {
     long delayMicros = health.getMonotonicMicros() - postedMicros + engine.getBacklogMicros();
 
     health.recordQueueDelay(delayMicros);
+    health.setBacklogAllowance(registry.getBacklogAllowanceMicros());
     processedEventCount += events.size();
     votes.recordEvents(postedMicros);
     // A snapshot may have brought a handover since the last step.
@@ -333,7 +335,8 @@ public final class Partition {
     health.setIncomplete(pruner.isIncomplete());
     registry.publishWaiting(id, feeder.hasAwaitedAttempt() || reader.getWaitingCount() > 0);
     registry.publishFreedPosition(id, store.getFreedThrough());
-    registry.publishDeferralLevel(id, health.getBacklog().getSharedLevel());
+    registry.publishDeferralLevel(
+        id, health.getBacklog().getSharedLevel(registry.isVersionActive(ClusterVersion.V6)));
     registry.publishConfiguration(engine.getConfiguration(), engine.getConfigurationThrough());
     registry.publishProgress(
         id,

@@ -26,6 +26,7 @@ final class PartitionHealth {
   private SequencerReport report;
   private long readyMicros = Long.MIN_VALUE;
   private long queueDelayMicros;
+  private long backlogAllowanceMicros;
   private long outageStartMicros;
   private ClockLag clockLag;
   private long firstVoteMicros = Long.MAX_VALUE;
@@ -122,6 +123,11 @@ final class PartitionHealth {
     }
   }
 
+  /** See {@link StatusRegistry#getBacklogAllowanceMicros}. */
+  void setBacklogAllowance(long allowanceMicros) {
+    backlogAllowanceMicros = allowanceMicros;
+  }
+
   /** Returns how long the latest batch of events waited for the worker. */
   long getQueueDelayMicros() {
     return queueDelayMicros;
@@ -181,9 +187,12 @@ final class PartitionHealth {
         && getMonotonicMicros() - outageStartMicros > StatusRegistry.MAX_SHORT_OUTAGE_MICROS;
   }
 
-  /** Returns whether the node can decide plans promptly, so that other shards should use it. */
+  /** Returns whether the node can decide plans about as promptly as any other of its group. */
   boolean isHealthy() {
-    return isServing() && !hasOutage() && isCurrent() && !backlog.isFull();
+    return isServing()
+        && !hasOutage()
+        && getLagMicros() - Math.min(queueDelayMicros, backlogAllowanceMicros) < getMaxLagMicros()
+        && !backlog.isFull();
   }
 
   /** Returns the refusal of a plan that this serving partition could not propose. */
@@ -240,8 +249,13 @@ final class PartitionHealth {
     return isRejoining || !hasMajority();
   }
 
-  private boolean isCurrent() {
-    return getLagMicros() < PartitionProgress.MAX_LAG_MICROS + getSyncAllowanceMicros();
+  /** Returns false if the partition is far behind, even if its whole group is. */
+  boolean isCurrent() {
+    return getLagMicros() < getMaxLagMicros();
+  }
+
+  private long getMaxLagMicros() {
+    return PartitionProgress.MAX_LAG_MICROS + getSyncAllowanceMicros();
   }
 
   private long getLagMicros() {

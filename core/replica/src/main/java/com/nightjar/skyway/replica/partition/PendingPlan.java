@@ -1,6 +1,7 @@
 package com.nightjar.skyway.replica.partition;
 
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PlanPriority;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.replica.Acknowledgement;
 import com.nightjar.skyway.replica.ResponseHandler;
@@ -8,9 +9,14 @@ import com.nightjar.skyway.replica.message.PartitionRequest;
 import com.nightjar.skyway.replica.message.Proposal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** A plan that was submitted to this node and has no verdict yet. */
 final class PendingPlan {
+  /** A plan takes one more credit for each this many bytes. */
+  private static final int BYTES_PER_CREDIT = 512;
+
   /**
    * A request that is answered without a verdict from the monotonic time {@code deadlineMicros} on.
    */
@@ -43,10 +49,27 @@ final class PendingPlan {
 
   long commitMicros;
 
-  PendingPlan(PartitionRequest.Submit submit, long startMicros) {
-    this.submit = submit;
+  private final long startServiceMicros;
+  private @Nullable PlanPriority priority;
 
+  /** The plan has arrived at the monotonic time {@code startMicros}. */
+  PendingPlan(PartitionRequest.Submit submit, long startMicros, long startServiceMicros) {
+    this.submit = submit;
     this.startMicros = startMicros;
+    this.startServiceMicros = startServiceMicros;
+  }
+
+  /** The first call may decode the plan, so callers ask only once a limit is reached. */
+  PlanPriority getPriority() {
+    if (priority == null) {
+      priority = PlanPriority.of(submit.plan(), TimeUnit.MICROSECONDS.toNanos(startServiceMicros));
+    }
+    return priority;
+  }
+
+  /** Returns how many credits the plan takes in each of its shards. */
+  int getCreditCount() {
+    return 1 + submit.plan().content().length / BYTES_PER_CREDIT;
   }
 
   PlanId getId() {

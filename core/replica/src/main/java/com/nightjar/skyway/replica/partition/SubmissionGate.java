@@ -1,12 +1,12 @@
 package com.nightjar.skyway.replica.partition;
 
+import com.nightjar.skyway.engine.DeferralForecast;
 import com.nightjar.skyway.engine.EngineReader;
 import com.nightjar.skyway.model.ClusterVersion;
 import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.LayoutEdit;
-import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
@@ -19,12 +19,15 @@ import com.nightjar.skyway.replica.status.Counter;
 import com.nightjar.skyway.replica.status.Counters;
 import com.nightjar.skyway.replica.status.MemoryLevels;
 import com.nightjar.skyway.replica.status.StatusRegistry;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Refuses the new plans that a partition must not propose. */
 final class SubmissionGate {
   /** It bounds the plans without a commit. {@link UnappliedBacklog} bounds the others. */
   private static final int MAX_WAITING_COUNT = 50_000;
+
+  private static final int MAX_RESERVE_WAITING_COUNT = 10_000;
 
   private static final long MAX_LINK_WAIT_MICROS = 1_500_000;
 
@@ -65,18 +68,17 @@ final class SubmissionGate {
   /** Counts the plan as waiting until {@link #releasePlan}, or raises {@link RequestException}. */
   PendingPlan admitPlan(PartitionRequest.Submit submit, long appliedPosition, long nowMicros) {
     health.requireServing();
+    PendingPlan plan = new PendingPlan(submit, nowMicros, health.getServiceMicros());
     if (submit.isQuotaProbe()) {
       // A pending plan already counts toward its quota.
       if (!engine.hasUndecidedAttempt(submit.plan().id())) {
         quotas.requireQuota(submit.plan(), nowMicros);
-        if (!registry.getDeferralLevels().levels().isEmpty()
-            && !mayUseReserve(submit.plan().decodePlan())
-            && wouldWait(submit)) {
-          throw createSharedDeferralError();
+        if (!registry.getDeferralLevels().levels().isEmpty()) {
+          requireDeferralSpace(plan, !plan.getPriority().mayUseReserve());
         }
       }
       waitingCount++;
-      return new PendingPlan(submit, nowMicros);
+      return plan;
     }
     if (engine.hasUndecidedAlias(submit.plan())) {
       throw new RequestException(
@@ -112,34 +114,27 @@ final class SubmissionGate {
       throw Submission.createExpiredError();
     }
     requireSpace(
-        submit, registry.getMemoryLevels(), "memory for live plans", Counter.MEMORY_REFUSALS);
-    requireSpace(submit, registry.getDiskLevels(), "disk space", Counter.DISK_REFUSALS);
-    if (waitingCount >= MAX_WAITING_COUNT) {
+        plan, registry.getMemoryLevels(), "memory for live plans", Counter.MEMORY_REFUSALS);
+    requireSpace(plan, registry.getDiskLevels(), "disk space", Counter.DISK_REFUSALS);
+    if (isOverloaded(plan)) {
       throw createOverloadedError();
     }
     if (registry.isVersionActive(ClusterVersion.V6)) {
-      credits.requireShortWait(submit, nowMicros);
+      credits.requireShortWait(plan, nowMicros);
     } else {
-      shares.chargePlan(submit, registry.getGroupDelayMicros(), nowMicros);
-    }
-    if ((health.getBacklog().isDeferralLimitReached()
-            || (health.getBacklog().isFootprintLimitReached(submit.plan())
-                && !mayUseReserve(submit.plan().decodePlan())))
-        && wouldWait(submit)) {
-      throw new RequestException(
-          ErrorCode.OVERLOADED,
-          "the plan depends on an undecided one or needs a long evaluation, and too many such plans wait; the plan is not saved");
+      shares.chargePlan(plan, registry.getGroupDelayMicros(), nowMicros);
     }
     // A plan that waits in one partition fills all of them. From cluster version 6 on, QuotaProbe
     // has asked the others.
-    if (findRefusingLevel(submit, registry.getDeferralLevels()) instanceof MemoryLevels.NodeLevel at
-        && shardMap.listPartitions(submit.zones()).length > 1
-        && (at.level() == MemoryLevel.EXHAUSTED
-            || !registry.isVersionActive(ClusterVersion.V6)
-            || wouldWait(submit))) {
+    MemoryLevels.NodeLevel shared = findRefusingLevel(plan, registry.getDeferralLevels());
+    boolean isSharedLimitReached =
+        shared != null && shardMap.listPartitions(submit.zones()).length > 1;
+    if (isSharedLimitReached
+        && (Objects.requireNonNull(shared).level() == MemoryLevel.EXHAUSTED
+            || !registry.isVersionActive(ClusterVersion.V6))) {
       throw createSharedDeferralError();
     }
-    PendingPlan plan = new PendingPlan(submit, nowMicros);
+    requireDeferralSpace(plan, isSharedLimitReached);
     quotas.chargePlan(plan);
     waitingCount++;
     return plan;
@@ -190,8 +185,28 @@ final class SubmissionGate {
         : health.createUnavailableError();
   }
 
-  private boolean wouldWait(PartitionRequest.Submit submit) {
-    return engine.startDryRun(submit.plan(), engine.getAppendPosition()).runSlice() == null;
+  /** With several shards, {@link PartCredits} limits a backlog, and spares the small operators. */
+  private boolean isOverloaded(PendingPlan plan) {
+    return waitingCount >= MAX_WAITING_COUNT + MAX_RESERVE_WAITING_COUNT
+        || ((waitingCount >= MAX_WAITING_COUNT
+                || (shardMap.shardCount() == 1 && !health.isCurrent()))
+            && !plan.getPriority().mayUseReserve());
+  }
+
+  /** Refuses a plan that would probably be deferred, once too many are. */
+  private void requireDeferralSpace(PendingPlan plan, boolean isSharedLimitReached) {
+    DeferralForecast refused = health.getBacklog().findRefusedForecast(plan);
+    if ((refused != null || isSharedLimitReached)
+        && engine
+                .forecastDeferral(plan.submit.plan())
+                .compareTo(Objects.requireNonNullElse(refused, DeferralForecast.WAITING))
+            >= 0) {
+      throw isSharedLimitReached
+          ? createSharedDeferralError()
+          : new RequestException(
+              ErrorCode.OVERLOADED,
+              "the plan may depend on an undecided one or needs a long evaluation, and too many such plans wait; the plan is not saved");
+    }
   }
 
   private static RequestException createSharedDeferralError() {
@@ -201,11 +216,8 @@ final class SubmissionGate {
   }
 
   private void requireSpace(
-      PartitionRequest.Submit submit,
-      MemoryLevels space,
-      String resourceName,
-      Counter refusalCounter) {
-    MemoryLevels.NodeLevel refusing = findRefusingLevel(submit, space);
+      PendingPlan plan, MemoryLevels space, String resourceName, Counter refusalCounter) {
+    MemoryLevels.NodeLevel refusing = findRefusingLevel(plan, space);
     if (refusing == null) {
       return;
     }
@@ -219,15 +231,15 @@ final class SubmissionGate {
             + " is full; the plan is not saved");
   }
 
-  private MemoryLevels.@Nullable NodeLevel findRefusingLevel(
-      PartitionRequest.Submit submit, MemoryLevels space) {
+  private MemoryLevels.@Nullable NodeLevel findRefusingLevel(PendingPlan plan, MemoryLevels space) {
+    PartitionRequest.Submit submit = plan.submit;
     MemoryLevels.NodeLevel highest =
         space.levels().isEmpty()
             ? null
             : space.findHighestLevel(shardMap.listShards(submit.zones()));
     return highest == null
             || freesSpace(submit.plan())
-            || (highest.level() == MemoryLevel.FULL && mayUseReserve(submit.plan().decodePlan()))
+            || (highest.level() == MemoryLevel.FULL && plan.getPriority().mayUseReserve())
         ? null
         : highest;
   }
@@ -237,9 +249,5 @@ final class SubmissionGate {
     return plan.id().isChange()
         && PlanCodec.decodeOptions(plan.content()).change() instanceof ConfigurationChange change
         && (change.edit() instanceof LayoutEdit || change.edit() instanceof RetentionEdit);
-  }
-
-  static boolean mayUseReserve(Plan plan) {
-    return plan.reservations().isEmpty() || plan.isEmergency();
   }
 }

@@ -1,6 +1,7 @@
 package com.nightjar.skyway.replica.partition;
 
 import com.nightjar.skyway.engine.Attempt;
+import com.nightjar.skyway.engine.DeferralForecast;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.Positions;
@@ -13,6 +14,20 @@ import org.jspecify.annotations.Nullable;
 final class UnappliedBacklog {
   /** About 160,000 plans of the usual size. */
   private static final long MAX_BYTES = 128 << 20;
+
+  /** What the entries above the append position may take, however much the deferred ones do. */
+  private static final long MIN_UNDEFERRED_BYTES = MAX_BYTES / 4;
+
+  // The deferred bytes above which a new plan is refused, by its forecast and priority.
+  private static final long MAX_WAITING_BYTES = 32 << 20;
+  private static final long MAX_OVERLAPPING_BYTES = 64 << 20;
+  private static final long MAX_RESERVE_WAITING_BYTES = 128 << 20;
+
+  /** Plans across partitions can also wait for a partition that no forecast has reached. */
+  private static final long MAX_SHARED_BYTES = 192 << 20;
+
+  /** One burst of {@link #MAX_BYTES} can be deferred, and then takes twice as much. */
+  private static final long MAX_DEFERRED_BYTES = MAX_OVERLAPPING_BYTES + 2 * MAX_BYTES;
 
   private static final long MIN_OPERATOR_FOOTPRINT_BYTES = 1 << 20;
   private static final int ENTRY_OVERHEAD_BYTES = 512;
@@ -87,29 +102,42 @@ final class UnappliedBacklog {
 
   /** Returns whether this node must append no more entries. */
   boolean isFull() {
-    return byteCount + deferredByteCount > MAX_BYTES;
+    return byteCount > Math.max(MIN_UNDEFERRED_BYTES, MAX_BYTES - deferredByteCount)
+        || deferredByteCount > MAX_DEFERRED_BYTES;
   }
 
-  /** Returns whether the rest of the memory is reserved for plans that will not be deferred. */
-  boolean isDeferralLimitReached() {
-    return deferredByteCount > MAX_BYTES / 4;
+  /** Returns the lowest forecast at which {@code plan} is refused, or null if there is none. */
+  @Nullable DeferralForecast findRefusedForecast(PendingPlan plan) {
+    if (deferredByteCount <= MAX_WAITING_BYTES && !isFootprintLimitReached(plan.submit.plan())) {
+      return null;
+    }
+    if (plan.getPriority().mayUseReserve()) {
+      return deferredByteCount > MAX_RESERVE_WAITING_BYTES ? DeferralForecast.WAITING : null;
+    }
+    return deferredByteCount > MAX_OVERLAPPING_BYTES
+        ? DeferralForecast.OVERLAPPING
+        : DeferralForecast.WAITING;
   }
 
   /**
    * Returns whether the deferred footprints are at their limit, and the plan's operator has many.
    */
-  boolean isFootprintLimitReached(EncodedPlan plan) {
+  private boolean isFootprintLimitReached(EncodedPlan plan) {
     return deferredFootprintBytes > MAX_BYTES / 4
         && footprintBytesByOperator.get(PlanCodec.hashOperator(plan.content()))
             > MIN_OPERATOR_FOOTPRINT_BYTES;
   }
 
-  /** Returns which further plans may wait for the votes of other partitions. */
-  MemoryLevel getSharedLevel() {
-    if (sharedByteCount > MAX_BYTES / 2) {
+  /**
+   * Returns which further plans may wait for the votes of other partitions.
+   *
+   * @param hasProbes whether {@link MemoryLevel#FULL} makes each partition of a plan forecast it
+   */
+  MemoryLevel getSharedLevel(boolean hasProbes) {
+    if (sharedByteCount > (hasProbes ? MAX_SHARED_BYTES : MAX_OVERLAPPING_BYTES)) {
       return MemoryLevel.EXHAUSTED;
     }
-    return sharedByteCount > MAX_BYTES / 4 ? MemoryLevel.FULL : MemoryLevel.NORMAL;
+    return sharedByteCount > MAX_WAITING_BYTES ? MemoryLevel.FULL : MemoryLevel.NORMAL;
   }
 
   private void addDeferredBytes(Attempt attempt, long difference) {

@@ -10,6 +10,7 @@ import com.nightjar.skyway.model.BinaryWriter;
  * @param majorityDelayMicros the fastest majority of its shard group has processed the entries
  *     older than this, whose credits return to their senders
  * @param baseCreditCount what a sender may have outstanding besides its recently returned credits
+ * @param creditsPerSecond the rate of the shard's entries, divided equally among the senders
  * @param requestsPerSecond the limit on a sender's requests for late votes
  * @param isCongested whether that majority has had a backlog within the last moment
  * @param isLoaded whether it or the node has had one within some seconds, so that the node takes no
@@ -19,12 +20,14 @@ import com.nightjar.skyway.model.BinaryWriter;
 public record Grant(
     int majorityDelayMicros,
     int baseCreditCount,
+    int creditsPerSecond,
     int requestsPerSecond,
     boolean isCongested,
     boolean isLoaded,
     boolean isLagging) {
   static Grant readFrom(BinaryReader reader) {
     return new Grant(
+        reader.readInt(),
         reader.readInt(),
         reader.readInt(),
         reader.readInt(),
@@ -37,6 +40,7 @@ public record Grant(
     writer
         .writeVarint(majorityDelayMicros)
         .writeVarint(baseCreditCount)
+        .writeVarint(creditsPerSecond)
         .writeVarint(requestsPerSecond)
         .writeBoolean(isCongested)
         .writeBoolean(isLoaded)
@@ -48,6 +52,7 @@ public record Grant(
     return new Grant(
         Math.clamp(majorityDelayMicros + ageMicros, 0, Integer.MAX_VALUE),
         baseCreditCount,
+        creditsPerSecond,
         requestsPerSecond,
         isCongested,
         isLoaded,

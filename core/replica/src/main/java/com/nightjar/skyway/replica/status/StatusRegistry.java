@@ -49,6 +49,9 @@ public final class StatusRegistry {
   /** A queueing delay above this explains why a node is not healthy. */
   private static final long MIN_BACKLOG_MICROS = 1_000_000;
 
+  /** Equally loaded nodes' backlogs differ, and the peers' reports are late. */
+  private static final int BACKLOG_ALLOWANCE_FACTOR = 2;
+
   /** Longer than any takeover. */
   private static final long MAX_HEALTHY_LAG_MICROS = 5_000_000;
 
@@ -84,6 +87,7 @@ public final class StatusRegistry {
   private volatile @Nullable HandoffRoute handoffRoute;
   private volatile long apiDelayMicros;
   private volatile long groupDelayMicros;
+  private volatile long majorityBacklogMicros;
   private volatile MemoryLevels memoryLevels = new MemoryLevels(List.of());
 
   private volatile long otherIndexBytes;
@@ -337,6 +341,23 @@ public final class StatusRegistry {
     return groupDelayMicros;
   }
 
+  /** Sets how far the group's fastest majority is behind its entries. */
+  public void publishMajorityBacklog(long backlogMicros) {
+    majorityBacklogMicros = backlogMicros;
+  }
+
+  public long getMajorityBacklogMicros() {
+    return majorityBacklogMicros;
+  }
+
+  /**
+   * Returns the backlog that does not count against this node's health, because its group is
+   * overloaded as a whole. No other node would do better, so its plans get delays or 429, not 503.
+   */
+  public long getBacklogAllowanceMicros() {
+    return BACKLOG_ALLOWANCE_FACTOR * majorityBacklogMicros;
+  }
+
   public void publishMemoryLevels(MemoryLevels levels) {
     memoryLevels = levels;
   }
@@ -480,7 +501,7 @@ public final class StatusRegistry {
   public boolean isHealthy() {
     return !hasPartition(partition -> !partition.isHealthy())
         && getMonotonicMicros() - getMinimum(PartitionProgress::publishedMicros)
-            < MAX_PROGRESS_AGE_MICROS;
+            < MAX_PROGRESS_AGE_MICROS + getBacklogAllowanceMicros();
   }
 
   /** Returns the sum over the node's partitions. */
@@ -544,7 +565,9 @@ public final class StatusRegistry {
     if (range.isAbandoned()) {
       return GenerationStatus.Phase.ABANDONED;
     }
-    return isHealthy() && isServiceTimeConfirmed
+    return isHealthy()
+            && majorityBacklogMicros < PartitionProgress.MAX_LAG_MICROS
+            && isServiceTimeConfirmed
         ? GenerationStatus.Phase.FOLLOWING
         : GenerationStatus.Phase.COPYING;
   }

@@ -1,15 +1,22 @@
 package com.nightjar.skyway.replica.worker;
 
+import com.nightjar.skyway.model.EncodedPlan;
+import com.nightjar.skyway.model.MalformedDataException;
+import com.nightjar.skyway.model.PlanCodec;
+import com.nightjar.skyway.model.PlanPriority;
 import com.nightjar.skyway.replica.message.ConditionalVote;
 import com.nightjar.skyway.replica.message.PartitionMessage;
+import com.nightjar.skyway.replica.message.PartitionRequest;
 import com.nightjar.skyway.replica.message.PeerMessage;
 import com.nightjar.skyway.replica.message.StreamEvent;
 import com.nightjar.skyway.replica.message.Vote;
 import com.nightjar.skyway.replica.message.WorkerMessage;
 import com.nightjar.skyway.replica.status.PartitionProgress;
+import com.nightjar.skyway.replica.status.SequencerReport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -48,6 +55,12 @@ public final class WorkerInbox {
    */
   static final int MAX_EVENT_BATCHES_PER_STEP = 12;
 
+  /** Behind this many control messages, an ordinary plan gives way to all others. */
+  static final int MAX_UNSORTED_MESSAGE_COUNT = 64;
+
+  /** One ordinary plan is delivered among this many messages, so that reads cannot starve them. */
+  private static final int MAX_OVERTAKING_COUNT = 4;
+
   private static final int MAX_MESSAGES_PER_STEP = 2_048;
 
   /** A step takes messages from one queue for at most this long. */
@@ -73,6 +86,14 @@ public final class WorkerInbox {
 
   /** Requests, responses, reports and snapshot chunks. */
   private final Queue<WorkerMessage> controlQueue;
+
+  /** The new plans that may not use a reserve, while the worker is behind its requests. */
+  private final Queue<WorkerMessage> ordinaryPlanQueue;
+
+  private long overtakingCount;
+
+  /** That of the latest {@link SequencerReport}, in the node's first inbox. */
+  private volatile long serviceOffsetMicros;
 
   /** The posting time of the first events that the last step left, or {@link #NO_EVENTS}. */
   private volatile long nextEventsMicros = NO_EVENTS;
@@ -106,6 +127,7 @@ public final class WorkerInbox {
     pushedVoteQueue = queueFactory.get();
     localVoteQueue = queueFactory.get();
     controlQueue = queueFactory.get();
+    ordinaryPlanQueue = queueFactory.get();
   }
 
   /** Creates the inboxes of one node, by worker. {@code queueFactory} makes unbounded queues. */
@@ -124,8 +146,14 @@ public final class WorkerInbox {
   /** Queues {@code message}. Only one from another node may be dropped. */
   public void postMessage(WorkerMessage message) {
     switch (message) {
-      case WorkerMessage.StreamEvents _, WorkerMessage.Report _, WorkerMessage.ProposalRefused _ ->
+      case WorkerMessage.StreamEvents _, WorkerMessage.ProposalRefused _ ->
           streamQueue.add(message);
+      case WorkerMessage.Report(SequencerReport report) -> {
+        serviceOffsetMicros = report.serviceOffsetMicros();
+        streamQueue.add(message);
+      }
+      case WorkerMessage.SubmitPlan submit when mustGiveWay(submit.submission().encodedPlan()) ->
+          ordinaryPlanQueue.add(message);
       case WorkerMessage.PeerBatch batch -> postBatch(batch);
       case WorkerMessage.MalformedBatch _ -> addUnlessFull(controlQueue, message);
       default -> controlQueue.add(message);
@@ -137,7 +165,8 @@ public final class WorkerInbox {
     return (!streamQueue.isEmpty() && !exceedsSkew(nextEventsMicros))
         || (!pushedVoteQueue.isEmpty() && (!hasEarlyVotes || streamQueue.isEmpty()))
         || !localVoteQueue.isEmpty()
-        || !controlQueue.isEmpty();
+        || !controlQueue.isEmpty()
+        || !ordinaryPlanQueue.isEmpty();
   }
 
   /** Records the result of {@link Worker#isBacklogFull} after a step. */
@@ -159,7 +188,7 @@ public final class WorkerInbox {
     deliverPushedVotes(handler);
     stepVotes.forEach(handler);
     stepVotes.clear();
-    if (!controlQueue.isEmpty()) {
+    if (!controlQueue.isEmpty() || !ordinaryPlanQueue.isEmpty()) {
       deliverControlMessages(handler);
     }
   }
@@ -168,11 +197,34 @@ public final class WorkerInbox {
     boolean isLocal = batch.senderNode() == nodeIndex;
     List<PeerMessage> votes = new ArrayList<>(batch.messages().size());
     List<PeerMessage> controlMessages = new ArrayList<>();
+    List<PeerMessage> ordinaryPlans = new ArrayList<>();
     for (PeerMessage message : batch.messages()) {
-      (isQueuedAsVote(message, isLocal) ? votes : controlMessages).add(message);
+      if (message instanceof PeerMessage.Request request
+          && request.request() instanceof PartitionRequest.Write write
+          && mustGiveWay(write.plan())) {
+        ordinaryPlans.add(message);
+      } else {
+        (isQueuedAsVote(message, isLocal) ? votes : controlMessages).add(message);
+      }
     }
     postPart(batch, votes, isLocal ? localVoteQueue : pushedVoteQueue);
     postPart(batch, controlMessages, controlQueue);
+    postPart(batch, ordinaryPlans, ordinaryPlanQueue);
+  }
+
+  /** Reads {@code plan} only during a backlog, and decodes only an amendment. */
+  private boolean mustGiveWay(EncodedPlan plan) {
+    if (ordinaryPlanQueue.isEmpty() && controlQueue.size() < MAX_UNSORTED_MESSAGE_COUNT) {
+      return false;
+    }
+    long serviceMicros = monotonicClock.getAsLong() + nodeInboxes.getFirst().serviceOffsetMicros;
+    try {
+      return PlanCodec.hasReservations(plan.content())
+          && !PlanPriority.of(plan, TimeUnit.MICROSECONDS.toNanos(serviceMicros)).mayUseReserve();
+    } catch (MalformedDataException _) {
+      // The worker counts the message.
+      return false;
+    }
   }
 
   /** Another node's requests and final outcomes are control messages, as an attempt awaits them. */
@@ -305,7 +357,10 @@ public final class WorkerInbox {
   private void deliverControlMessages(Consumer<WorkerMessage> handler) {
     long startMicros = monotonicClock.getAsLong();
     for (int count = 0; count < MAX_MESSAGES_PER_STEP; count++) {
-      WorkerMessage message = controlQueue.poll();
+      boolean isOrdinaryTurn =
+          controlQueue.isEmpty()
+              || (!ordinaryPlanQueue.isEmpty() && ++overtakingCount % MAX_OVERTAKING_COUNT == 0);
+      WorkerMessage message = (isOrdinaryTurn ? ordinaryPlanQueue : controlQueue).poll();
       if (message == null) {
         return;
       }

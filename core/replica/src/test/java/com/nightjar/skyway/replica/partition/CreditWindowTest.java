@@ -36,7 +36,7 @@ final class CreditWindowTest {
   }
 
   private void applyGrant(int delayMicros, long arrivalMicros, long nowMicros) {
-    Grant grant = new Grant(delayMicros, BASE_COUNT, 0, false, false, false);
+    Grant grant = new Grant(delayMicros, BASE_COUNT, 0, 0, false, false, false);
     window.applyGrant(grant, arrivalMicros, CreditWindow.Mode.NORMAL, nowMicros);
   }
 }

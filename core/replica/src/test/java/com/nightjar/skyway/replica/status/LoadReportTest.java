@@ -17,7 +17,7 @@ final class LoadReportTest {
   @Test
   void decodesGrant() {
     LoadReport report =
-        new LoadReport(false, 2, 3, 4, 5, Steering.NONE, new Grant(6, 7, 8, true, false, true));
+        new LoadReport(false, 2, 3, 4, 5, Steering.NONE, new Grant(6, 7, 8, 9, true, false, true));
 
     assertThat(LoadReport.readFrom(new BinaryReader(encodeReport(report)), 1)).isEqualTo(report);
   }

@@ -2,12 +2,23 @@ package com.nightjar.skyway.replica.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.AirspaceConfig;
+import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.Evidence;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.Verdict;
+import com.nightjar.skyway.model.Window;
+import com.nightjar.skyway.replica.ResponseHandlers;
+import com.nightjar.skyway.replica.Submission;
 import com.nightjar.skyway.replica.message.AttemptKey;
 import com.nightjar.skyway.replica.message.EntryPayload;
+import com.nightjar.skyway.replica.message.PartitionRequest;
 import com.nightjar.skyway.replica.message.PeerMessage;
 import com.nightjar.skyway.replica.message.StreamEvent;
 import com.nightjar.skyway.replica.message.Vote;
@@ -22,6 +33,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 final class WorkerInboxTest {
   private static final PlanId PLAN_ID = new PlanId(1, 2, 3);
+  private static final Airspace AIRSPACE =
+      new Airspace(new AirspaceConfig(9, 4, 30, 60, 4, 24, List.of(), List.of()));
 
   private long nowMicros;
   private final List<WorkerInbox> inboxes =
@@ -84,6 +97,42 @@ final class WorkerInboxTest {
       inbox.deliverMessages(messages::add);
       assertThat(messages).hasSize(stepCount + expectedVoteCount);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deliversEmergencyBeforeBacklogOfOrdinaryPlans(boolean isFromPeer) {
+    for (int index = 0; index < 10_000; index++) {
+      inbox.postMessage(createSubmission(/* isEmergency= */ false, isFromPeer));
+    }
+    WorkerMessage emergency = createSubmission(/* isEmergency= */ true, isFromPeer);
+    inbox.postMessage(emergency);
+
+    List<WorkerMessage> messages = new ArrayList<>();
+    while (inbox.hasDeliverableMessage()) {
+      inbox.deliverMessages(messages::add);
+    }
+
+    assertThat(messages).hasSize(10_001);
+    assertThat(messages.indexOf(emergency))
+        .isBetween(0, 2 * WorkerInbox.MAX_UNSORTED_MESSAGE_COUNT);
+  }
+
+  private static WorkerMessage createSubmission(boolean isEmergency, boolean isFromPeer) {
+    Reservation reservation =
+        new Reservation(
+            CellSet.of(Cells.H3.latLngToCell(32, -96, 9)), 1, Window.ofSeconds(60, 120));
+    Plan plan =
+        new Plan("acme", "a", 1, 60, isEmergency, List.of(reservation), List.of(), List.of());
+    Submission submission =
+        Submission.create(plan, PlanCodec.encodePlan(plan, AIRSPACE), AIRSPACE, 0, 0, true);
+    return isFromPeer
+        ? new WorkerMessage.PeerBatch(
+            1,
+            true,
+            List.of(new PeerMessage.Request(0, 0, 0, PartitionRequest.Handoff.of(submission))))
+        : new WorkerMessage.SubmitPlan(
+            submission, ResponseHandlers.createHandler(_ -> {}, _ -> {}));
   }
 
   private void postEntry(WorkerInbox receiver, long position) {

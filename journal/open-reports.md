@@ -1,14 +1,11 @@
 # Reports on 0.4.0 without an attempted fix
 
-Independent testers (models) reproduced these on real processes, except L2, which was only read. Lost data, wrong answers, security and crashes came first. None has a test in this tree yet. The causes are the testers'.
+Independent testers (models) reproduced these on real processes. Lost data, wrong answers, security and crashes came first. None has a test in this tree yet. The causes are the testers'.
 
 | report | what goes wrong | cause |
 |---|---|---|
-| limits 5 | In another shard's outage, 50,000 pending plans make a node refuse everything | An acknowledged plan still counts toward `SubmissionGate`'s limit on waiting plans |
 | limits 6 | Emergencies and closures wait 11 to 13 s behind their operator's bookings | `ReadScheduler` has one queue for each operator, without priorities |
-| lead L2 | A shard that is 400 ms behind refuses closures and emergencies | That check in `SubmissionGate` ignores the reserve |
 | limits 7 | Eight operators' large caps get a small operator refused | `FairQueue` takes a cap's whole cost from the node's bucket |
-| limits 8 | Refusing large plans stalls a node | At the limit on deferred footprints, each gets a dry run on the deciding thread |
 | limits 9 | One plan of 950 kB on links of 5 Mbit/s costs the majority | An entry is never split, and reports wait behind it |
 | core 3 | Short stalls keep a silent minority from becoming absent | `Suspensions.classifyPeers` restarts its 30 s whenever the majority lapses |
 | core 4 | SIGTERM on a slow disk leaves without proxies | The wait for proxies is a fixed 2 s |

@@ -21,7 +21,7 @@ The base credits are a budget that `GrantIssuer` divides by the number of sender
 and the senders' rates converge to equal shares, as in TCP Vegas. The receiver keeps no state for any sender.
 
 **Waiting** (`PartCredits`). A plan without a credit waits before it is stamped, in a queue for that shard. It gets 429 after 400 ms if the queue grows, and after 900 ms if it shrinks, as after a burst or stall.
-From then on the excess gets 429 at once. Urgent plans and amendments may hold twice the window, and urgent ones wait in front and get no 429. A shard's own plans take credits too, which replaces their limit at 400 ms of delay.
+From then on the excess gets 429 at once. Urgent plans and cancellations may hold twice the window, and the queue is [fair among operators](shard-fairness.md). A shard's own plans take credits too, which replaces their limit at 400 ms of delay.
 
 **Votes** (`VoteTransport`). A node that gets no pushes from a shard asks *its own replica* in another region for the outcome. That work falls on the healthy shards, each with its own part. It asks the other shard itself only in these cases:
 

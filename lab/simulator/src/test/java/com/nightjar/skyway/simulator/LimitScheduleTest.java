@@ -1,6 +1,5 @@
 package com.nightjar.skyway.simulator;
 
-import com.nightjar.skyway.model.Zones;
 import static com.nightjar.skyway.simulator.ScriptedCluster.SECOND_MICROS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +15,7 @@ import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Window;
+import com.nightjar.skyway.model.Zones;
 import com.nightjar.skyway.replica.Acknowledgement;
 import com.nightjar.skyway.replica.MemoryLevel;
 import com.nightjar.skyway.replica.MessageCategory;
@@ -151,7 +151,8 @@ final class LimitScheduleTest {
   @Test
   void decidesIndependentPlansAfterBurstOfDependentOnes() {
     sendUndecidablePlan();
-    List<Reservation> reservations = new ArrayList<>(createReservations(script.getCell(0), 100_000));
+    List<Reservation> reservations =
+        new ArrayList<>(createReservations(script.getCell(0), 100_000));
     reservations.add(new Reservation(CellSet.of(script.getCell(0)), 1, ScriptedCluster.WINDOW));
     long session =
         Positions.createPosition(script.cluster.getUnixMicros() + 3 * SECOND_MICROS / 2, 0);
@@ -176,7 +177,8 @@ final class LimitScheduleTest {
   void acknowledgesDependentEmergencyAndListsOtherPlansAtLimitOfDeferredPlans() {
     sendUndecidablePlan();
     List<Reservation> reservations = new ArrayList<>(createReservations(script.getCell(0), 10_000));
-    Reservation contested = new Reservation(CellSet.of(script.getCell(0)), 1, ScriptedCluster.WINDOW);
+    Reservation contested =
+        new Reservation(CellSet.of(script.getCell(0)), 1, ScriptedCluster.WINDOW);
     reservations.add(contested);
     submitUntilOverloaded(3, reservations, Positions.ORIGIN);
 
@@ -191,7 +193,8 @@ final class LimitScheduleTest {
     PlanFilter filter = new PlanFilter.ByLabel("other", "b", Zones.getCellZone(script.getCell(0)));
     ReadResult<PlanPage> page =
         script.awaitResult(
-            script.sendQuery(node, new Query.Listing(filter, Positions.ORIGIN, Long.MAX_VALUE, 10)));
+            script.sendQuery(
+                node, new Query.Listing(filter, Positions.ORIGIN, Long.MAX_VALUE, 10)));
     assertThat(page.isStale()).isFalse();
     assertThat(page.value().records()).hasSize(1);
   }

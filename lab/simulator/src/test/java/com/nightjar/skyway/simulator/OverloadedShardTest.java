@@ -130,7 +130,8 @@ final class OverloadedShardTest {
 
     // Without admission control, a burst of these costly entries is a step of a second.
     assertOnlyRefusalsWithin(flights, 2 * SECOND_MICROS);
-    assertThat(emergencies).allSatisfy(exchange -> assertVerdictWithin(exchange, 6 * SECOND_MICROS));
+    assertThat(emergencies)
+        .allSatisfy(exchange -> assertVerdictWithin(exchange, 6 * SECOND_MICROS));
   }
 
   /** Its clients are faster at another region. */

@@ -60,6 +60,26 @@ final class WordArenaTest {
     assertThat(arena.getByteCount()).isEqualTo(byteCount);
   }
 
+  /** Expects the known issue memory-limits-refuse-early. The free half should serve long runs. */
+  @Test
+  void growsAlthoughEveryOtherShortRunIsFree() {
+    WordArena arena = new WordArena();
+    List<Integer> addresses = new ArrayList<>();
+    while (arena.getByteCount() < 64 << 20) {
+      addresses.add(arena.allocateRun(8));
+    }
+    long byteCount = arena.getByteCount();
+    for (int index = 0; index < addresses.size(); index += 2) {
+      arena.freeRun(Runs.createRun(addresses.get(index), 0, 8));
+    }
+
+    while (arena.getByteCount() - arena.getFreeByteCount() < 0.9 * byteCount) {
+      arena.allocateRun(24);
+    }
+
+    assertThat(arena.getByteCount()).isGreaterThan(byteCount * 5 / 4);
+  }
+
   @Test
   void givesNoWordToTwoOwnersWhileItMergesFreeRuns() {
     WordArena arena = new WordArena();

@@ -1,6 +1,5 @@
 package com.nightjar.skyway.replica.history;
 
-import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanState;

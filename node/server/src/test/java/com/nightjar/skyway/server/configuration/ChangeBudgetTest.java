@@ -9,6 +9,7 @@ import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.RuleEdit;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -35,6 +36,25 @@ final class ChangeBudgetTest {
               ChangeBudget.requireMemory(configuration, 1, createEdit(1000), HEAP_BYTES);
             })
         .doesNotThrowAnyException();
+  }
+
+  /** Expects the known issue memory-limits-refuse-early. A superseded change should be freed. */
+  @Test
+  void refusesChangeOfSameCellsAfterSupersededOnes() {
+    RuleEdit edit = createEdit(1500);
+    List<Configuration.Version> versions =
+        IntStream.range(0, 2)
+            .mapToObj(index ->
+                Configuration.Version.of(
+                    new PlanId(1, 2, index),
+                    new ConfigurationChange(index, edit).toPlan("faa", "a"),
+                    1 + index,
+                    1 + index))
+            .toList();
+
+    assertThatThrownBy(
+            () -> ChangeBudget.requireMemory(new Configuration(versions), 2, edit, HEAP_BYTES))
+        .hasMessageContaining("4500 cells");
   }
 
   private static RuleEdit createEdit(int cellCount) {

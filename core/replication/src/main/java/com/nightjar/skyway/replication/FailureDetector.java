@@ -10,17 +10,23 @@ final class FailureDetector {
   private static final long MIN_ELECTION_TIMEOUT_MICROS = 250_000;
   private static final int MAX_BACKOFF_SHIFT = 3;
 
+  /** If a bare majority needs this member, a longer stall lets the seals and horizons expire. */
+  private static final long MAX_COVERED_STALL_MICROS = 250_000;
+
   private final MemberState member;
   private final MemberClock clock;
   private final PeerGroup peers;
   private final PeerHealth health;
   private final List<StreamReplica> streams;
+  private final LaggingPeers laggingPeers;
   private final long[] observedBallots;
   private final long[] ballotSinceMicros;
   private final long[] lateSinceMicros;
 
   private int suspectMask;
   private int lateMask;
+  private long refreshedAtMicros;
+  private long stallEndMicros = Timing.DISTANT_PAST_MICROS;
 
   FailureDetector(
       MemberState member,
@@ -33,6 +39,7 @@ final class FailureDetector {
     this.peers = peers;
     this.health = health;
     this.streams = streams;
+    this.laggingPeers = new LaggingPeers(peers, streams);
     this.observedBallots = new long[member.memberCount];
     this.ballotSinceMicros = new long[member.memberCount];
     this.lateSinceMicros = new long[member.memberCount];
@@ -44,6 +51,9 @@ final class FailureDetector {
     int previousLateMask = lateMask;
     suspectMask = 0;
     lateMask = 0;
+    stallEndMicros = now - refreshedAtMicros > MAX_COVERED_STALL_MICROS ? now : stallEndMicros;
+    refreshedAtMicros = now;
+    laggingPeers.sampleCommitIndexes(now);
 
     for (StreamReplica stream : streams) {
       int index = stream.stream;
@@ -79,6 +89,7 @@ final class FailureDetector {
     int count = 1;
     for (PeerLink link : peers.getLinks()) {
       if (link.isReachable(clock.getNowMicros())
+          && !laggingPeers.isLagging(link, stream.stream)
           && MemberMasks.containsMember(link.getReport().suspectMask(), stream.stream)
           && link.getStreamReport(stream.stream).promisedBallot() == stream.getPromisedBallot()) {
         count++;
@@ -103,11 +114,14 @@ final class FailureDetector {
     int silentMask = health.getSilentMask();
     PeerLink link = peers.getLink(stream.stream);
     // With more silent peers than may fail, this member is the one that was paused or is cut off.
+    // The fences of lagging peers cannot form a limit with those of the others.
     return MemberMasks.containsMember(silentMask, stream.stream)
-        && Integer.bitCount(silentMask) <= member.getFaultLimit()
         && stream.getLeader() == stream.stream
         && getWatermarkLagMicros(stream)
-            > link.delay.getMinRoundTripMicros() / 2 + health.getFenceTimeoutMicros();
+            > link.delay.getMinRoundTripMicros() / 2 + health.getFenceTimeoutMicros()
+        && Integer.bitCount(
+                silentMask | laggingPeers.findLaggingMask(stream.stream, clock.getNowMicros()))
+            <= member.getFaultLimit();
   }
 
   /** Returns whether the promised ballot has a limit, or too few voters without a fence. */
@@ -119,7 +133,8 @@ final class FailureDetector {
     int voterCount = 1;
     int fenceCount = stream.getFences().fence().ballot() == ballot ? 1 : 0;
     for (PeerLink link : peers.getLinks()) {
-      if (link.isReachableVoter(clock.getNowMicros())) {
+      if (link.isReachableVoter(clock.getNowMicros())
+          && !laggingPeers.isLagging(link, stream.stream)) {
         voterCount++;
         fenceCount +=
             link.getStreamReport(stream.stream).fences().fence().ballot() == ballot ? 1 : 0;
@@ -153,7 +168,15 @@ final class FailureDetector {
 
     // Slow disks delay every leader's horizons, so an election would not help.
     long syncAllowanceMicros = health.isLive(leader) ? 2 * health.getExcessSyncMicros() : 0;
-    if (getWatermarkLagMicros(stream) <= health.getAllowedLagMicros(leader) + syncAllowanceMicros) {
+    // No fence replaces a surrogate, so its election must end before its last seal expires.
+    boolean isSurrogateSilent = leader != stream.stream && !health.isLive(leader);
+    if (!isSurrogateSilent
+        && getWatermarkLagMicros(stream) <= health.getAllowedLagMicros(leader) + syncAllowanceMicros) {
+      return false;
+    }
+    // The leader may have waited for this member's vote.
+    long voteMicros = health.getSuspicionTimeoutMicros() + 2 * health.getQuorumRoundTripMicros();
+    if (health.isLive(leader) && now - stallEndMicros < voteMicros) {
       return false;
     }
     boolean isElectionRunning =

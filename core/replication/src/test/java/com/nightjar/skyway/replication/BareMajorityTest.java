@@ -1,0 +1,73 @@
+package com.nightjar.skyway.replication;
+
+import static com.nightjar.skyway.replication.SimulatedGroup.SECOND_MICROS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The five central regions of the reference network are cut off, so every other vote is needed. */
+class BareMajorityTest {
+  private static final List<Integer> FAILED_MEMBERS = List.of(4, 5, 6, 7, 8);
+  private static final List<Integer> OTHER_MEMBERS = List.of(0, 1, 2, 3, 9, 10, 11);
+
+  private final VerdictTimer timer = new VerdictTimer(1, 4_000);
+  private final SimulatedGroup group = timer.group;
+
+  BareMajorityTest() {
+    timer.submitIntervalMicros = 2_000;
+    timer.payloadBytesByMember = _ -> 1_000;
+  }
+
+  /** The first surrogates are central too, and fail next. */
+  @Test
+  void replacesFailedSurrogateBeforeItsSealsExpire() {
+    for (int member : FAILED_MEMBERS) {
+      group.network.isolateMember(member, true, true);
+      timer.runLoad(100_000);
+    }
+    timer.runLoad(SECOND_MICROS);
+
+    assertThat(timer.measureLatencyMicros(OTHER_MEMBERS::contains, 1)).isLessThan(300_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {150_000, 1_200_000})
+  void startsNoElectionForStallWhileRejoiningMembersCannotVote(long stallMicros) {
+    FAILED_MEMBERS.forEach(member -> group.network.isolateMember(member, true, true));
+    timer.runLoad(3 * SECOND_MICROS);
+    List<Long> expectedBallots = listBallots();
+    group.network.healLinks();
+    // This loses only the bulk frames, and so delays the catch-up.
+    group.network.lossRate = 1;
+    timer.runLoad(SECOND_MICROS);
+
+    group.getMember(3).pauseProcess(stallMicros);
+    timer.runLoad(stallMicros + SECOND_MICROS);
+
+    assertThat(listBallots()).isEqualTo(expectedBallots);
+    group.network.healLinks();
+    group.verifyConvergence();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {700_000, 900_000, 1_200_000})
+  void startsNoElectionAfterStallThatOutlastsTheHorizons(long stallMicros) {
+    FAILED_MEMBERS.forEach(member -> group.network.isolateMember(member, true, true));
+    timer.runLoad(SECOND_MICROS);
+    List<Long> expectedBallots = listBallots();
+
+    group.getMember(3).pauseProcess(stallMicros);
+    timer.runLoad(stallMicros + SECOND_MICROS);
+
+    assertThat(listBallots()).isEqualTo(expectedBallots);
+  }
+
+  private List<Long> listBallots() {
+    List<ReplicationStatus.StreamStatus> streams =
+        group.getMember(0).replicator.getStatus().streams();
+    return OTHER_MEMBERS.stream().map(stream -> streams.get(stream).ballot()).toList();
+  }
+}

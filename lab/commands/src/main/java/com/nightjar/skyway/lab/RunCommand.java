@@ -121,6 +121,13 @@ final class RunCommand implements Callable<Integer> {
   private LoadConfig.Routing routing = LoadConfig.Routing.STEERED;
 
   @Option(
+      names = "--failover",
+      defaultValue = "timeouts",
+      description =
+          "timeouts waits for each request to a silent node, and probes leaves it as the Java client does. Default: ${DEFAULT-VALUE}.")
+  private LoadConfig.Failover failover = LoadConfig.Failover.TIMEOUTS;
+
+  @Option(
       names = "--offset-hours",
       defaultValue = "0",
       description =
@@ -159,7 +166,7 @@ final class RunCommand implements Callable<Integer> {
             Duration.ofMillis(operationTimeoutMillis),
             threadCount,
             maxConnectionCount,
-            new LoadConfig.Sending(usesHttp2, batchIntervalMicros, rampSeconds, routing),
+            new LoadConfig.Sending(usesHttp2, batchIntervalMicros, rampSeconds, routing, failover),
             Duration.ofHours(offsetHours),
             historyFile);
     RunStatistics statistics;

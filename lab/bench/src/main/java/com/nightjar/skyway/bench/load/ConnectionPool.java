@@ -104,7 +104,7 @@ final class ConnectionPool implements NodeTransport {
 
   private ByteBuf encodeRequest(PostRequest request) {
     StringBuilder head = new StringBuilder(256);
-    head.append("POST ").append(request.target()).append(" HTTP/1.1\r\n");
+    head.append(request.getMethod()).append(' ').append(request.target()).append(" HTTP/1.1\r\n");
     for (Map.Entry<CharSequence, CharSequence> header : request.headers()) {
       head.append(header.getKey()).append(": ").append(header.getValue()).append("\r\n");
     }

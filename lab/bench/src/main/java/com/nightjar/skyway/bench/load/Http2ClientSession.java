@@ -8,7 +8,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
-import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpScheme;
 import io.netty.handler.codec.http2.DefaultHttp2FrameReader;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
@@ -109,7 +108,7 @@ final class Http2ClientSession extends Http2FrameAdapter {
     attempt.markSent(() -> cancelStream(exchange.streamId));
     Http2Headers headers =
         new DefaultHttp2Headers(false, 8)
-            .method(HttpMethod.POST.asciiName())
+            .method(attempt.request.getMethod().asciiName())
             .scheme(scheme)
             .authority(authority)
             .path(attempt.request.target())

@@ -39,6 +39,17 @@ public record LoadConfig(
     RANDOM
   }
 
+  /** How a client leaves a node that has failed. */
+  public enum Failover {
+    /** Each request waits for its timeout, and the node is tried again a second after the last. */
+    TIMEOUTS,
+    /**
+     * As in the Java client, all requests leave a node that answers no health probe. They spread
+     * over the nearest regions, and return only after a healthy probe.
+     */
+    PROBES
+  }
+
   /**
    * How requests share connections and packets.
    *
@@ -48,14 +59,14 @@ public record LoadConfig(
    *     rises from zero
    */
   public record Sending(
-      boolean usesHttp2, int batchIntervalMicros, int rampSeconds, Routing routing) {
+      boolean usesHttp2, int batchIntervalMicros, int rampSeconds, Routing routing, Failover failover) {
     public static final int DEFAULT_BATCH_INTERVAL_MICROS = 200;
     public static final int MAX_BATCH_INTERVAL_MICROS = 10_000;
     public static final Sending DEFAULT = new Sending(false, DEFAULT_BATCH_INTERVAL_MICROS, 0);
 
     /** Creates the settings of clients that route as the Java client does. */
     public Sending(boolean usesHttp2, int batchIntervalMicros, int rampSeconds) {
-      this(usesHttp2, batchIntervalMicros, rampSeconds, Routing.STEERED);
+      this(usesHttp2, batchIntervalMicros, rampSeconds, Routing.STEERED, Failover.TIMEOUTS);
     }
 
     /** Checks the range. */

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes one operation through its attempts. After 503, 504 or no answer it tries the next-nearest
- * region, and avoids the node for a second, as the Java client does. A 429 is final, because a
+ * region, and avoids the node for a second. A 429 is final, because a
  * retry would add to the overload that the run measures.
  */
 final class OperationSender {

@@ -5,10 +5,12 @@ import com.nightjar.skyway.model.Topology;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Sends its share of the operations when they are due. All its state belongs to one event loop. */
 final class Worker {
@@ -20,6 +22,9 @@ final class Worker {
   /** In a larger cluster, one part of a workload uses few of the nodes. */
   private static final int MAX_PRECONNECTED_NODE_COUNT = 128;
 
+  private static final PostRequest HEALTH_REQUEST =
+      new PostRequest("/v1/health", List.of(), new byte[0]);
+
   private final RunContext context;
   private final EventLoop eventLoop;
   private final BlockingQueue<ScheduledOperation> queue = new ArrayBlockingQueue<>(QUEUE_CAPACITY);
@@ -27,6 +32,7 @@ final class Worker {
   private final NodeSelector nodeSelector;
   private final SteeringTable steering;
   private final AttemptTimeouts timeouts;
+  private final @Nullable NodeProbes probes;
 
   Worker(RunContext context, EventLoop eventLoop) {
     this.context = context;
@@ -47,6 +53,10 @@ final class Worker {
     timeouts = new AttemptTimeouts(config.attemptTimeout().toMillis() * 1000);
     nodeSelector = new NodeSelector(context.getCluster().topology());
     steering = new SteeringTable(nodes.size());
+    probes =
+        config.sending().failover() == LoadConfig.Failover.PROBES
+            ? new NodeProbes(nodes.size(), this::sendProbe)
+            : null;
   }
 
   /** Connects ahead of the first operation, which also loads the classes of the transport. */
@@ -71,19 +81,30 @@ final class Worker {
   }
 
   int selectNode(int region, int shard, int firstRank) {
-    return nodeSelector.selectNode(
-        context.listRegionsByDistance(region), shard, firstRank, RunClock.getMicros());
+    List<Integer> regions = context.listRegionsByDistance(region);
+    Topology topology = context.getCluster().topology();
+    int node =
+        probes == null
+            ? -1
+            : probes.selectNode(
+                regions.stream().map(other -> topology.getNodeIndex(shard, other)).toList());
+    return node >= 0
+        ? node
+        : nodeSelector.selectNode(regions, shard, firstRank, RunClock.getMicros());
   }
 
   /** Returns the node that {@code homeNode} names for a first attempt, or else {@code homeNode}. */
   int steerRequest(int homeNode) {
     long nowMicros = RunClock.getMicros();
     int node = steering.selectNode(homeNode, nowMicros);
-    return nodeSelector.isSuspected(node, nowMicros) ? homeNode : node;
+    return nodeSelector.isSuspected(node, nowMicros) || (probes != null && probes.hasFailed(node)) ? homeNode : node;
   }
 
   void suspectNode(int node) {
     nodeSelector.suspectNode(node, RunClock.getMicros());
+    if (probes != null) {
+      probes.recordFailure(node, RunClock.getMicros());
+    }
   }
 
   void sendRequest(int node, PostRequest request, BiConsumer<Integer, byte[]> listener) {
@@ -92,9 +113,26 @@ final class Worker {
             timeouts,
             request,
             (status, answer, steeringHeader) -> {
+              if (probes != null) {
+                probes.finishAttempt(node, status, RunClock.getMicros());
+              }
               steering.recordHeader(node, steeringHeader, RunClock.getMicros());
               context.runGuarded(() -> listener.accept(status, answer));
             });
+    if (probes != null) {
+      probes.startAttempt(node, attempt, RunClock.getMicros());
+    }
+    sendAttempt(node, attempt);
+  }
+
+  private void sendProbe(int node) {
+    HttpAttempt.Listener listener =
+        (status, _, _) ->
+            Objects.requireNonNull(probes).recordProbe(node, status, RunClock.getMicros());
+    sendAttempt(node, new HttpAttempt(timeouts, HEALTH_REQUEST, listener));
+  }
+
+  private void sendAttempt(int node, HttpAttempt attempt) {
     timeouts.startTimer(attempt);
     transports.get(node).sendAttempt(attempt);
   }
@@ -102,6 +140,9 @@ final class Worker {
   private void runTick() {
     long nowMicros = RunClock.getMicros();
     timeouts.failExpiredAttempts(nowMicros);
+    if (probes != null) {
+      probes.checkNodes(nowMicros);
+    }
     ScheduledOperation next = queue.peek();
     int startCount = 0;
     while (next != null && next.dueMicros() <= nowMicros && startCount++ < MAX_STARTS_PER_TICK) {

@@ -5,13 +5,17 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the {@link DatagramSession}s of one transport on the thread of its live traffic. */
@@ -28,6 +32,10 @@ final class DatagramEndpoint implements UdpSocket.Receiver {
   private final ByteBuffer input = ByteBuffer.allocate(DatagramCodec.MAX_DATAGRAM_BYTES);
   private final AtomicInteger handoffCount = new AtomicInteger();
   private final Runnable flushTask = this::flushSessions;
+
+  /** The bindings of a wildcard listener's secondary addresses, by which replies get that source. */
+  private final Map<InetAddress, UdpSocket> secondarySockets = new HashMap<>();
+
   private @Nullable UdpSocket socket;
   private @Nullable UdpSocket receivingSocket;
   private @Nullable Future<?> checks;
@@ -48,14 +56,22 @@ final class DatagramEndpoint implements UdpSocket.Receiver {
     return linkGroup;
   }
 
-  /** Returns null while the port is not bound. */
-  @Nullable UdpSocket getSocket() {
-    return socket;
+  /** Returns the socket that sends from {@code address}, or else the listener's if it is bound. */
+  @Nullable UdpSocket findSocket(@Nullable InetAddress address) {
+    return secondarySockets.getOrDefault(address, socket);
   }
 
   void addSession(DatagramSession session) {
     sessions.add(session);
     context.getSessionRegistry().addSession(session);
+    if (context.getSessionRegistry().getLocalAddress() instanceof InetSocketAddress listening
+        && listening.getAddress().isAnyLocalAddress()
+        && session.findSecondaryAddress() instanceof InetAddress secondary
+        && !secondarySockets.containsKey(secondary)) {
+      bindSocket(
+          new InetSocketAddress(secondary, listening.getPort()),
+          bound -> secondarySockets.put(secondary, bound));
+    }
     if (checks == null) {
       checks =
           eventLoop.scheduleWithFixedDelay(
@@ -88,9 +104,9 @@ final class DatagramEndpoint implements UdpSocket.Receiver {
       context.getCounter(TransportCounter.REJECTED_DATAGRAMS).increment();
     } else if (session.getEndpoint() == this) {
       datagram.getBytes(datagram.readerIndex(), input.array(), 0, length);
-      session.receiveDatagram(source, input.clear().limit(length));
+      session.receiveDatagram(source, inputSocket.getLocalAddress(), input.clear().limit(length));
     } else {
-      session.getEndpoint().handOffDatagram(session, source, ByteBufUtil.getBytes(datagram));
+      session.getEndpoint().handOffDatagram(session, source, inputSocket.getLocalAddress(), ByteBufUtil.getBytes(datagram));
     }
   }
 
@@ -101,7 +117,7 @@ final class DatagramEndpoint implements UdpSocket.Receiver {
   }
 
   /** Takes a datagram from the thread of another generation's socket. */
-  private void handOffDatagram(DatagramSession session, InetSocketAddress source, byte[] datagram) {
+  private void handOffDatagram(DatagramSession session, InetSocketAddress source, InetAddress target, byte[] datagram) {
     if (handoffCount.get() >= MAX_HANDOFF_COUNT) {
       return;
     }
@@ -109,7 +125,7 @@ final class DatagramEndpoint implements UdpSocket.Receiver {
     try {
       eventLoop.execute(() -> {
         handoffCount.decrementAndGet();
-        session.receiveDatagram(source, ByteBuffer.wrap(datagram));
+        session.receiveDatagram(source, target, ByteBuffer.wrap(datagram));
         finishBatch();
       });
     } catch (RejectedExecutionException _) {
@@ -127,7 +143,7 @@ final class DatagramEndpoint implements UdpSocket.Receiver {
         && nowMicros >= nextBindMicros
         && context.getSessionRegistry().getLocalAddress() instanceof InetSocketAddress address) {
       nextBindMicros = nowMicros + BIND_INTERVAL_MICROS;
-      bindSocket(address);
+      bindSocket(address, bound -> socket = bound);
       return;
     }
     for (DatagramSession session : sessions) {
@@ -136,13 +152,13 @@ final class DatagramEndpoint implements UdpSocket.Receiver {
     requestFlush();
   }
 
-  private void bindSocket(InetSocketAddress address) {
+  private void bindSocket(InetSocketAddress address, Consumer<UdpSocket> listener) {
     UdpSocket unbound = new UdpSocket(eventLoop, address, this);
     unbound
         .getBinding()
         .addListener(binding -> {
           if (binding.isSuccess()) {
-            socket = unbound;
+            listener.accept(unbound);
             unbound.addReceivingSockets();
           } else {
             context
@@ -166,6 +182,7 @@ final class DatagramEndpoint implements UdpSocket.Receiver {
     if (socket != null) {
       socket.flushDatagrams();
     }
+    secondarySockets.values().forEach(UdpSocket::flushDatagrams);
     if (isPacing && !isPacingScheduled) {
       isPacingScheduled = true;
       Runnable pacingTask =

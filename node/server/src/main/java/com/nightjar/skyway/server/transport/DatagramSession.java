@@ -5,8 +5,11 @@ import com.nightjar.skyway.link.LinkState;
 import com.nightjar.skyway.link.PathValidator;
 import com.nightjar.skyway.replica.MessageCategory;
 import io.netty.handler.codec.CorruptedFrameException;
+import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.nio.channels.DatagramChannel;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The connecting side sends to the address of the connection. The other side learns the address
  * from authentic datagrams, so NAT needs no configuration. It changes the address only while the
- * path is not valid, so an address gets only probes until it has returned one.
+ * path is not valid, so an address gets only probes until it has returned one. It replies
+ * from the address to which the peer sends, because a stateful firewall drops any other reply.
  */
 final class DatagramSession {
   static final int UNDETERMINED = -1;
@@ -31,6 +35,7 @@ final class DatagramSession {
   private final PathValidator validator;
   private final Link.MessageReceiver messageReceiver;
   private @Nullable InetSocketAddress remoteAddress;
+  private @Nullable InetAddress localAddress;
   private boolean hasNewPackets;
   private long validMicros = DatagramEndpoint.getNowMicros();
   private volatile int reportedDatagramBytes = UNDETERMINED;
@@ -62,6 +67,20 @@ final class DatagramSession {
     return connection.getPeerName();
   }
 
+  /** Returns the address at which the peer expects this node, if this host may select another. */
+  @Nullable InetAddress findSecondaryAddress() {
+    if (connection.isOutbound()) {
+      return null;
+    }
+    // Connecting a UDP socket looks up the route, and sends nothing.
+    try (DatagramChannel channel = DatagramChannel.open().connect(connection.getRemoteAddress())) {
+      InetAddress routeSource = ((InetSocketAddress) channel.getLocalAddress()).getAddress();
+      return routeSource.equals(connection.getLocalAddress()) ? null : connection.getLocalAddress();
+    } catch (IOException _) {
+      return connection.getLocalAddress();
+    }
+  }
+
   /** Returns, on any thread, the size of a full datagram, 0 for TCP, or {@link #UNDETERMINED}. */
   int getReportedDatagramBytes() {
     return reportedDatagramBytes;
@@ -84,7 +103,7 @@ final class DatagramSession {
     return true;
   }
 
-  void receiveDatagram(InetSocketAddress source, ByteBuffer datagram) {
+  void receiveDatagram(InetSocketAddress source, InetAddress target, ByteBuffer datagram) {
     int length = datagram.remaining();
     ByteBuffer packet = codec.decodeDatagram(datagram);
     if (packet == null) {
@@ -94,6 +113,7 @@ final class DatagramSession {
     context.getCounter(TransportCounter.RECEIVED_BYTES).add(length);
     if (!connection.isOutbound() && validator.getMaxPacketBytes() == 0) {
       remoteAddress = source;
+      localAddress = target;
     }
     receivePacket(packet);
   }
@@ -135,8 +155,13 @@ final class DatagramSession {
     }
     if (validator.getMaxPacketBytes() > 0) {
       validMicros = nowMicros;
-      reportedDatagramBytes = validator.getMaxPacketBytes() + DatagramCodec.OVERHEAD_BYTES;
       connection.recordValidPath();
+    }
+    if (!connection.isSelected()) {
+      // An idle link never stalls, so it does not show whether its path still works.
+      reportedDatagramBytes = UNDETERMINED;
+    } else if (validator.getMaxPacketBytes() > 0) {
+      reportedDatagramBytes = validator.getMaxPacketBytes() + DatagramCodec.OVERHEAD_BYTES;
     } else {
       reportedDatagramBytes =
           nowMicros - validMicros > FALLBACK_REPORT_DELAY_MICROS ? 0 : UNDETERMINED;
@@ -158,7 +183,7 @@ final class DatagramSession {
 
   /** Two copies form a batch, which the kernel never fragments and some devices cannot send. */
   private void sendProbe(ByteBuffer packet) {
-    if (endpoint.getSocket() instanceof UdpSocket socket) {
+    if (endpoint.findSocket(localAddress) instanceof UdpSocket socket) {
       socket.closeBatch();
       writeDatagram(packet);
       writeDatagram(packet);
@@ -167,7 +192,7 @@ final class DatagramSession {
   }
 
   private void writeDatagram(ByteBuffer packet) {
-    if (remoteAddress != null && endpoint.getSocket() instanceof UdpSocket socket) {
+    if (remoteAddress != null && endpoint.findSocket(localAddress) instanceof UdpSocket socket) {
       ByteBuffer datagram = codec.encodeDatagram(packet);
       context.getCounter(TransportCounter.SENT_BYTES).add(datagram.remaining());
       socket.writeDatagram(remoteAddress, datagram);

@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.ssl.SslHandler;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,11 @@ final class PeerConnection {
     return channel.isActive();
   }
 
+  /** Returns whether this node sends on this connection. The peer may have a second one. */
+  boolean isSelected() {
+    return endpoint.getLink(peerHandshake.sourceNode()).isSelected(this);
+  }
+
   /** Returns the id that the peer's datagrams carry. */
   long getConnectionId() {
     return connectionId;
@@ -63,6 +69,10 @@ final class PeerConnection {
 
   InetSocketAddress getRemoteAddress() {
     return (InetSocketAddress) channel.remoteAddress();
+  }
+
+  InetAddress getLocalAddress() {
+    return ((InetSocketAddress) channel.localAddress()).getAddress();
   }
 
   LinkState getLinkState() {

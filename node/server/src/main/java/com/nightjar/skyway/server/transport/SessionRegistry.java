@@ -39,7 +39,7 @@ final class SessionRegistry {
     for (DatagramSession session : sessionsByConnectionId.values()) {
       int size = session.getReportedDatagramBytes();
       if (size != DatagramSession.UNDETERMINED) {
-        sizes.merge(session.getPeerName(), size, Math::max);
+        sizes.merge(session.getPeerName(), size, Math::min);
       }
     }
     return sizes;

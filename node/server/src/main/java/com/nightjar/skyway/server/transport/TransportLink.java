@@ -68,6 +68,11 @@ final class TransportLink {
     return connection == null ? LinkState.UNCONGESTED : connection.getLinkState();
   }
 
+  /** Returns whether {@code connection} carries this node's messages. */
+  boolean isSelected(PeerConnection connection) {
+    return connection.equals(selectConnection());
+  }
+
   /** Adopts a connection after its handshake, closing the one that it supersedes. */
   void attachConnection(PeerConnection connection) {
     boolean isPreferred = connection.isOutbound() == prefersOutbound;

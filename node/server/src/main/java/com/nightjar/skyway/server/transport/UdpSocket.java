@@ -19,6 +19,7 @@ import io.netty.channel.unix.SegmentedDatagramPacket;
 import io.netty.channel.unix.UnixChannelOption;
 import io.netty.util.UncheckedBooleanSupplier;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -61,6 +62,7 @@ final class UdpSocket extends ChannelInboundHandlerAdapter {
 
   private final Receiver receiver;
   private final ByteBuf input;
+  private final InetAddress localAddress;
   private final ChannelFuture binding;
   private final Channel channel;
 
@@ -87,6 +89,7 @@ final class UdpSocket extends ChannelInboundHandlerAdapter {
   private UdpSocket(
       EventLoop eventLoop, InetSocketAddress address, Receiver receiver, ByteBuf input) {
     this.input = input;
+    this.localAddress = address.getAddress();
     this.receiver = receiver;
     binding =
         new Bootstrap()
@@ -104,6 +107,10 @@ final class UdpSocket extends ChannelInboundHandlerAdapter {
             .handler(this)
             .bind(address);
     channel = binding.channel();
+  }
+
+  InetAddress getLocalAddress() {
+    return localAddress;
   }
 
   ChannelFuture getBinding() {

@@ -10,6 +10,7 @@ import com.nightjar.skyway.server.cluster.SecurityFiles;
 import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -124,6 +126,51 @@ final class DatagramTransportTest {
     exchangeUntilDatagramSize(0);
 
     assertThat(first.listener.getCount(TransportCounter.DROPPED_MESSAGES)).isZero();
+  }
+
+  /** The kernel's source address for the proxy at 127.0.0.1 is that address. */
+  @Test
+  void repliesFromTheSecondaryAddressOfWildcardListener() throws Exception {
+    int port = second.port;
+    first.close();
+    second.close();
+    peers.set(1, new PeerAddress("node-1", "0.0.0.0", port, 0));
+    second = addResource(new TestNode(createConfig(1, 0)));
+    proxy = addResource(new PeerProxy(new InetSocketAddress("127.0.0.2", port)));
+    peers.set(1, new PeerAddress("node-1", "127.0.0.1", proxy.getPort(), 0));
+    first = addResource(new TestNode(createConfig(0, 0)));
+    openConnection(first, second);
+
+    exchangeUntilDatagramSize(1_452);
+  }
+
+  @Test
+  void reportsBlockedUdpBesideIdleConnection() throws Exception {
+    first.close();
+    second.close();
+    PeerProxy firstProxy = addResource(new PeerProxy(first.port));
+    first = addResource(new TestNode(createConfig(0, 0)));
+    peers.set(0, new PeerAddress("node-0", "127.0.0.1", firstProxy.getPort(), 0));
+    peers.set(1, new PeerAddress("node-1", "127.0.0.1", second.port, 0));
+    second = addResource(new TestNode(createConfig(1, 0)));
+    // The first node's connection is preferred, and succeeds only after the other has a valid path.
+    proxy.acceptance = new CountDownLatch(1);
+    first.sendText(MessageCategory.LIVE, 1, "dropped");
+    second.sendText(MessageCategory.PROPOSAL, 0, "connect");
+    first.takeMessage();
+    exchangeUntilDatagramSize(1_452);
+    proxy.acceptance.countDown();
+    while (first.listener.getCount(TransportCounter.OPENED_CONNECTIONS) < 2) {
+      Thread.sleep(10);
+    }
+    for (int count = 0; count < 20; count++) {
+      exchangeMessages(first, second);
+      Thread.sleep(10);
+    }
+
+    proxy.datagramFilter = _ -> List.of();
+
+    exchangeUntilDatagramSize(0);
   }
 
   @Test

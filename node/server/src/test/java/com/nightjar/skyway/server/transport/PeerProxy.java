@@ -11,6 +11,7 @@ import java.net.SocketAddress;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.function.Function;
 
@@ -19,12 +20,19 @@ final class PeerProxy implements AutoCloseable {
   /** Returns what is forwarded in place of a datagram, in either direction. */
   volatile Function<byte[], List<byte[]>> datagramFilter = List::of;
 
+  /** New connections wait for it. */
+  volatile CountDownLatch acceptance = new CountDownLatch(0);
+
   private final InetSocketAddress target;
   private final ServerSocket tcpSocket = new ServerSocket(0, 8, InetAddress.getLoopbackAddress());
   private final DatagramSocket udpSocket = new DatagramSocket(tcpSocket.getLocalSocketAddress());
 
   PeerProxy(int targetPort) throws IOException {
-    target = new InetSocketAddress(InetAddress.getLoopbackAddress(), targetPort);
+    this(new InetSocketAddress(InetAddress.getLoopbackAddress(), targetPort));
+  }
+
+  PeerProxy(InetSocketAddress target) throws IOException {
+    this.target = target;
     startTask(this::acceptConnections);
     startTask(this::forwardDatagrams);
   }
@@ -39,9 +47,10 @@ final class PeerProxy implements AutoCloseable {
     tcpSocket.close();
   }
 
-  private Void acceptConnections() throws IOException {
+  private Void acceptConnections() throws IOException, InterruptedException {
     while (true) {
       Socket client = tcpSocket.accept();
+      acceptance.await();
       Socket server = new Socket(target.getAddress(), target.getPort());
       startTask(() -> copyBytes(client, server));
       startTask(() -> copyBytes(server, client));
@@ -60,6 +69,10 @@ final class PeerProxy implements AutoCloseable {
       DatagramPacket packet = new DatagramPacket(new byte[2_000], 2_000);
       udpSocket.receive(packet);
       boolean isReply = packet.getSocketAddress().equals(target);
+      if (!isReply && packet.getPort() == target.getPort()) {
+        // Like a stateful firewall, it takes a reply only from the address that it has sent to.
+        continue;
+      }
       client = isReply ? client : packet.getSocketAddress();
       for (byte[] bytes :
           datagramFilter.apply(Arrays.copyOf(packet.getData(), packet.getLength()))) {

@@ -20,6 +20,7 @@ final class TestNode implements AutoCloseable {
   record Message(
       MessageCategory category, int sourceNode, String text, boolean isOnExpectedThread) {}
 
+  final int port;
   final PeerListener listener;
   final PeerTransport transport;
   final BlockingQueue<Message> messages = new LinkedBlockingQueue<>();
@@ -36,6 +37,7 @@ final class TestNode implements AutoCloseable {
   /** Starts the transport of another generation on the port of {@code listener}. */
   TestNode(TransportConfig config, PeerListener listener) {
     this.listener = listener;
+    port = config.peers().get(config.nodeIndex()).port();
     transport = new PeerTransport(config, listener);
     for (TrafficClass trafficClass : TrafficClass.values()) {
       eventLoops.put(trafficClass, group.next());

@@ -49,8 +49,9 @@ final class CatchUp {
     return fetchers;
   }
 
-  boolean isLagging(int stream) {
-    return fetchers.get(stream).isLagging();
+  /** Returns whether an election of this member would have to wait for a catch-up. */
+  boolean isOutdated(int stream) {
+    return fetchers.get(stream).isOutdated();
   }
 
   boolean isAnyStreamLagging() {

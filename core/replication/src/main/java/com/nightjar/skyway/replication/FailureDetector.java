@@ -53,7 +53,7 @@ final class FailureDetector {
     lateMask = 0;
     stallEndMicros = now - refreshedAtMicros > MAX_COVERED_STALL_MICROS ? now : stallEndMicros;
     refreshedAtMicros = now;
-    laggingPeers.sampleCommitIndexes(now);
+    laggingPeers.sampleCommits(now);
 
     for (StreamReplica stream : streams) {
       int index = stream.stream;
@@ -120,7 +120,7 @@ final class FailureDetector {
         && getWatermarkLagMicros(stream)
             > link.delay.getMinRoundTripMicros() / 2 + health.getFenceTimeoutMicros()
         && Integer.bitCount(
-                silentMask | laggingPeers.findLaggingMask(stream.stream, clock.getNowMicros()))
+                silentMask | laggingPeers.findLaggingMask(stream.stream))
             <= member.getFaultLimit();
   }
 

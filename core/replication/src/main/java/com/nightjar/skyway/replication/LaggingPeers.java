@@ -1,5 +1,6 @@
 package com.nightjar.skyway.replication;
 
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -12,37 +13,38 @@ final class LaggingPeers {
 
   private final PeerGroup peers;
   private final List<StreamReplica> streams;
-  private final long[] sampledCommitIndexes;
-  private final long[] expectedIndexes;
+  private final LogTail[] sampledCommits;
+  private final LogTail[] expectedTails;
   private long sampledAtMicros = Timing.DISTANT_PAST_MICROS;
 
   LaggingPeers(PeerGroup peers, List<StreamReplica> streams) {
     this.peers = peers;
     this.streams = streams;
-    sampledCommitIndexes = new long[streams.size()];
-    expectedIndexes = new long[streams.size()];
+    sampledCommits = new LogTail[streams.size()];
+    Arrays.fill(sampledCommits, LogTail.EMPTY);
+    expectedTails = sampledCommits.clone();
   }
 
   /** Called at each flush. */
-  void sampleCommitIndexes(long nowMicros) {
+  void sampleCommits(long nowMicros) {
     if (nowMicros - sampledAtMicros >= SAMPLE_INTERVAL_MICROS) {
       sampledAtMicros = nowMicros;
       for (StreamReplica stream : streams) {
-        expectedIndexes[stream.stream] = sampledCommitIndexes[stream.stream];
-        sampledCommitIndexes[stream.stream] = stream.getCommitIndex();
+        expectedTails[stream.stream] = sampledCommits[stream.stream];
+        sampledCommits[stream.stream] = new LogTail(stream.getCommittedBallot(), stream.getCommitIndex());
       }
     }
   }
 
   boolean isLagging(PeerLink link, int stream) {
-    return link.getTail(stream).index() < expectedIndexes[stream];
+    return expectedTails[stream].isAbove(link.getTail(stream));
   }
 
-  /** Returns the reachable voters that lag in {@code stream}. */
-  int findLaggingMask(int stream, long nowMicros) {
+  /** Returns the voters that lag in {@code stream}. */
+  int findLaggingMask(int stream) {
     int mask = 0;
     for (PeerLink link : peers.getLinks()) {
-      if (link.isReachableVoter(nowMicros) && isLagging(link, stream)) {
+      if (link.getReport().isVoting() && isLagging(link, stream)) {
         mask = MemberMasks.addMember(mask, link.peer);
       }
     }

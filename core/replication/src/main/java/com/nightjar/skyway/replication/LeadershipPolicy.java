@@ -40,7 +40,7 @@ final class LeadershipPolicy {
       }
       if (stream.stream == member.memberIndex && shouldLeadOwnStream(stream)) {
         leader.startElection(Ballots.OWNER_PRIORITY);
-      } else if (detector.isSuspectedByMajority(stream) && !catchUp.isLagging(stream.stream)) {
+      } else if (detector.isSuspectedByMajority(stream) && !catchUp.isOutdated(stream.stream)) {
         leader.startElection(getSurrogatePriority(leaders.get(member.memberIndex)));
       }
     }

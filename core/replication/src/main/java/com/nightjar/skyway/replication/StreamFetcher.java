@@ -49,6 +49,12 @@ final class StreamFetcher {
     return targetTail != null && clock.getNowMicros() - behindSinceMicros > LAG_LIMIT_MICROS;
   }
 
+  /** Returns whether this log lags, or is behind and has had no watermark for a long time. */
+  boolean isOutdated() {
+    long lagMicros = clock.getSteeredMicros() - Positions.getMicros(stream.getWatermark());
+    return isLagging() || (targetTail != null && lagMicros > Timing.MAX_SUSPICION_TIMEOUT_MICROS);
+  }
+
   /** Returns the peer that should get a request now, or -1. */
   int selectSource(boolean canRequest) {
     long now = clock.getNowMicros();

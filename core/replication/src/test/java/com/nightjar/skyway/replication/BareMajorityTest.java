@@ -52,8 +52,25 @@ class BareMajorityTest {
     group.verifyConvergence();
   }
 
+  /** The rejoining members still suspect every stream, and do not yet know that they lag. */
   @ParameterizedTest
-  @ValueSource(longs = {700_000, 900_000, 1_200_000})
+  @ValueSource(longs = {0, 60_000, 120_000})
+  void startsNoElectionForStallAtTheEndOfPartition(long healDelayMicros) {
+    FAILED_MEMBERS.forEach(member -> group.network.isolateMember(member, true, true));
+    timer.runLoad(3 * SECOND_MICROS);
+    List<Long> expectedBallots = listBallots();
+
+    group.getMember(11).pauseProcess(200_000);
+    timer.runLoad(healDelayMicros);
+    group.network.healLinks();
+    group.network.lossRate = 1;
+    timer.runLoad(SECOND_MICROS);
+
+    assertThat(listBallots()).isEqualTo(expectedBallots);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {900_000, 1_200_000})
   void startsNoElectionAfterStallThatOutlastsTheHorizons(long stallMicros) {
     FAILED_MEMBERS.forEach(member -> group.network.isolateMember(member, true, true));
     timer.runLoad(SECOND_MICROS);

@@ -119,8 +119,7 @@ final class FailureDetector {
         && stream.getLeader() == stream.stream
         && getWatermarkLagMicros(stream)
             > link.delay.getMinRoundTripMicros() / 2 + health.getFenceTimeoutMicros()
-        && Integer.bitCount(
-                silentMask | laggingPeers.findLaggingMask(stream.stream))
+        && Integer.bitCount(silentMask | laggingPeers.findLaggingMask(stream.stream))
             <= member.getFaultLimit();
   }
 
@@ -171,7 +170,8 @@ final class FailureDetector {
     // No fence replaces a surrogate, so its election must end before its last seal expires.
     boolean isSurrogateSilent = leader != stream.stream && !health.isLive(leader);
     if (!isSurrogateSilent
-        && getWatermarkLagMicros(stream) <= health.getAllowedLagMicros(leader) + syncAllowanceMicros) {
+        && getWatermarkLagMicros(stream)
+            <= health.getAllowedLagMicros(leader) + syncAllowanceMicros) {
       return false;
     }
     // The leader may have waited for this member's vote.

@@ -31,7 +31,8 @@ final class LaggingPeers {
       sampledAtMicros = nowMicros;
       for (StreamReplica stream : streams) {
         expectedTails[stream.stream] = sampledCommits[stream.stream];
-        sampledCommits[stream.stream] = new LogTail(stream.getCommittedBallot(), stream.getCommitIndex());
+        sampledCommits[stream.stream] =
+            new LogTail(stream.getCommittedBallot(), stream.getCommitIndex());
       }
     }
   }

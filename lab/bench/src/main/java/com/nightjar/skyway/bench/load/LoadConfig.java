@@ -59,7 +59,11 @@ public record LoadConfig(
    *     rises from zero
    */
   public record Sending(
-      boolean usesHttp2, int batchIntervalMicros, int rampSeconds, Routing routing, Failover failover) {
+      boolean usesHttp2,
+      int batchIntervalMicros,
+      int rampSeconds,
+      Routing routing,
+      Failover failover) {
     public static final int DEFAULT_BATCH_INTERVAL_MICROS = 200;
     public static final int MAX_BATCH_INTERVAL_MICROS = 10_000;
     public static final Sending DEFAULT = new Sending(false, DEFAULT_BATCH_INTERVAL_MICROS, 0);

@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes one operation through its attempts. After 503, 504 or no answer it tries the next-nearest
- * region, and avoids the node for a second. A 429 is final, because a
- * retry would add to the overload that the run measures.
+ * region, and avoids the node for a second. A 429 is final, because a retry would add to the
+ * overload that the run measures.
  */
 final class OperationSender {
   private static final AsciiString SESSION_HEADER = AsciiString.cached("skyway-session");

@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * A POST with a JSON body, or a GET if that is empty. The names in {@code headers} are lowercase, as
- * HTTP/2 requires.
+ * A POST with a JSON body, or a GET if that is empty. The names in {@code headers} are lowercase,
+ * as HTTP/2 requires.
  */
 @SuppressWarnings("ArrayRecordComponent") // Nobody modifies or compares the array.
 record PostRequest(

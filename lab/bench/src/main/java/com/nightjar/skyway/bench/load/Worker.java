@@ -97,7 +97,9 @@ final class Worker {
   int steerRequest(int homeNode) {
     long nowMicros = RunClock.getMicros();
     int node = steering.selectNode(homeNode, nowMicros);
-    return nodeSelector.isSuspected(node, nowMicros) || (probes != null && probes.hasFailed(node)) ? homeNode : node;
+    return nodeSelector.isSuspected(node, nowMicros) || (probes != null && probes.hasFailed(node))
+        ? homeNode
+        : node;
   }
 
   void suspectNode(int node) {

@@ -33,7 +33,9 @@ final class DatagramEndpoint implements UdpSocket.Receiver {
   private final AtomicInteger handoffCount = new AtomicInteger();
   private final Runnable flushTask = this::flushSessions;
 
-  /** The bindings of a wildcard listener's secondary addresses, by which replies get that source. */
+  /**
+   * The bindings of a wildcard listener's secondary addresses, by which replies get that source.
+   */
   private final Map<InetAddress, UdpSocket> secondarySockets = new HashMap<>();
 
   private @Nullable UdpSocket socket;
@@ -106,7 +108,10 @@ final class DatagramEndpoint implements UdpSocket.Receiver {
       datagram.getBytes(datagram.readerIndex(), input.array(), 0, length);
       session.receiveDatagram(source, inputSocket.getLocalAddress(), input.clear().limit(length));
     } else {
-      session.getEndpoint().handOffDatagram(session, source, inputSocket.getLocalAddress(), ByteBufUtil.getBytes(datagram));
+      session
+          .getEndpoint()
+          .handOffDatagram(
+              session, source, inputSocket.getLocalAddress(), ByteBufUtil.getBytes(datagram));
     }
   }
 
@@ -117,7 +122,8 @@ final class DatagramEndpoint implements UdpSocket.Receiver {
   }
 
   /** Takes a datagram from the thread of another generation's socket. */
-  private void handOffDatagram(DatagramSession session, InetSocketAddress source, InetAddress target, byte[] datagram) {
+  private void handOffDatagram(
+      DatagramSession session, InetSocketAddress source, InetAddress target, byte[] datagram) {
     if (handoffCount.get() >= MAX_HANDOFF_COUNT) {
       return;
     }

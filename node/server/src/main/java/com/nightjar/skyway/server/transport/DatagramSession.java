@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The connecting side sends to the address of the connection. The other side learns the address
  * from authentic datagrams, so NAT needs no configuration. It changes the address only while the
- * path is not valid, so an address gets only probes until it has returned one. It replies
- * from the address to which the peer sends, because a stateful firewall drops any other reply.
+ * path is not valid, so an address gets only probes until it has returned one. It replies from the
+ * address to which the peer sends, because a stateful firewall drops any other reply.
  */
 final class DatagramSession {
   static final int UNDETERMINED = -1;

@@ -10,8 +10,6 @@ Independent testers (models) reproduced these on real processes. Lost data, wron
 | core 3 | Short stalls keep a silent minority from becoming absent | `Suspensions.classifyPeers` restarts its 30 s whenever the majority lapses |
 | core 4 | SIGTERM on a slow disk leaves without proxies | The wait for proxies is a fixed 2 s |
 | public 5 | `cluster attest` refuses behind a TCP proxy | `ProcessProbe` takes 2 s of silence for a process |
-| public 10 | Blocked UDP is under-reported | An idle second connection never stalls |
-| public 11 | A wildcard listener replies from the wrong address | `UdpSocket` sets no source address |
 
 ## Leads on the fixes of 0.5.0
 

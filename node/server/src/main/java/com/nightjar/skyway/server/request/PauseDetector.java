@@ -1,6 +1,8 @@
 package com.nightjar.skyway.server.request;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.LongSupplier;
 
 /**
@@ -16,19 +18,14 @@ final class PauseDetector {
   /** The sockets count as drained after this many polls without unread input. */
   private static final int DRAINED_POLL_COUNT = 20;
 
-  /** A busy node always has unread input. */
-  private static final int MAX_DRAIN_POLL_COUNT = 150;
+  /** A busy node always has unread input, so a pause counts for at most this many polls. */
+  private static final int MAX_DRAIN_POLL_COUNT = 170;
 
-  /** The pause's start and end apply while {@code remainingPollCount} is positive. */
-  private record State(
-      long pollNanos, long arrivalNanos, long resumeNanos, int remainingPollCount) {
-    long getEarliestArrivalNanos(long nowNanos) {
-      if (remainingPollCount > 0) {
-        return arrivalNanos;
-      }
-      return isPaused(nowNanos) ? pollNanos : nowNanos;
-    }
+  /** {@code pollIndex} is that of the poll which noticed it. */
+  private record Pause(long startNanos, long lengthNanos, long pollIndex) {}
 
+  /** {@code pauses} are those whose input may be unread, oldest first. */
+  private record State(long pollNanos, List<Pause> pauses) {
     boolean isPaused(long nowNanos) {
       return nowNanos - pollNanos > MIN_PAUSE_NANOS;
     }
@@ -38,26 +35,34 @@ final class PauseDetector {
   private volatile State state;
   private volatile boolean hasUnreadInput;
 
-  /** The polls since the last pause. Only the polling thread uses it. */
-  private long pollCount;
+  // Only the polling thread uses these.
+  private long pollIndex;
+  private long lastUndrainedPollIndex;
 
   PauseDetector(LongSupplier clock) {
     this.clock = clock;
-    state = new State(clock.getAsLong(), 0, 0, 0);
+    state = new State(clock.getAsLong(), List.of());
   }
 
   /** Returns the earliest time at which a request that is read now can have reached the node. */
   long getEarliestArrivalNanos() {
-    return state.getEarliestArrivalNanos(clock.getAsLong());
+    State current = state;
+    if (!current.pauses().isEmpty()) {
+      return current.pauses().getFirst().startNanos();
+    }
+    long nowNanos = clock.getAsLong();
+    return current.isPaused(nowNanos) ? current.pollNanos() : nowNanos;
   }
 
-  /** Returns how much of a pause a request that is read now can have waited through. */
+  /** Returns the length of the pauses that a request which is read now can have waited through. */
   long getPausedNanos() {
     State current = state;
     long nowNanos = clock.getAsLong();
-    boolean isDraining = current.remainingPollCount() > 0 && !current.isPaused(nowNanos);
-    return (isDraining ? current.resumeNanos() : nowNanos)
-        - current.getEarliestArrivalNanos(nowNanos);
+    long pausedNanos = current.isPaused(nowNanos) ? nowNanos - current.pollNanos() : 0;
+    for (Pause pause : current.pauses()) {
+      pausedNanos += pause.lengthNanos();
+    }
+    return pausedNanos;
   }
 
   /** Reports a read that may have left input in its socket. */
@@ -72,17 +77,18 @@ final class PauseDetector {
     State previous = state;
     long nowNanos = clock.getAsLong();
     boolean isPaused = previous.isPaused(nowNanos);
-    pollCount = isPaused ? 0 : pollCount + 1;
-    boolean isDraining =
-        previous.remainingPollCount() > 0 && hasUnreadInput && pollCount < MAX_DRAIN_POLL_COUNT;
+    pollIndex++;
+    if (isPaused || hasUnreadInput) {
+      lastUndrainedPollIndex = pollIndex;
+    }
     hasUnreadInput = false;
-    state =
-        new State(
-            nowNanos,
-            previous.getEarliestArrivalNanos(nowNanos),
-            isPaused ? nowNanos : previous.resumeNanos(),
-            isPaused || isDraining
-                ? DRAINED_POLL_COUNT
-                : Math.max(0, previous.remainingPollCount() - 1));
+    List<Pause> pauses = new ArrayList<>(previous.pauses());
+    pauses.removeIf(pause ->
+        pollIndex - lastUndrainedPollIndex >= DRAINED_POLL_COUNT
+            || pollIndex - pause.pollIndex() >= MAX_DRAIN_POLL_COUNT);
+    if (isPaused) {
+      pauses.add(new Pause(previous.pollNanos(), nowNanos - previous.pollNanos(), pollIndex));
+    }
+    state = new State(nowNanos, List.copyOf(pauses));
   }
 }

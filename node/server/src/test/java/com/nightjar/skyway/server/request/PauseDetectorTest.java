@@ -57,6 +57,19 @@ final class PauseDetectorTest {
     assertThat(detector.getPausedNanos()).isZero();
   }
 
+  @Test
+  void forgetsEachOfRecurringPausesAfterItsOwnDrain() {
+    for (int index = 0; index < 10; index++) {
+      nowNanos += Duration.ofMillis(1200).toNanos();
+      pollClock(108, /* hasUnreadInput= */ true);
+
+      assertThat(Duration.ofNanos(nowNanos - detector.getEarliestArrivalNanos()))
+          .isBetween(Duration.ofSeconds(12), Duration.ofSeconds(24));
+      assertThat(Duration.ofNanos(detector.getPausedNanos()))
+          .isBetween(Duration.ofMillis(1300), Duration.ofMillis(2600));
+    }
+  }
+
   private void pollClock(int pollCount, boolean hasUnreadInput) {
     for (int index = 0; index < pollCount; index++) {
       nowNanos += PauseDetector.POLL_INTERVAL.toNanos();

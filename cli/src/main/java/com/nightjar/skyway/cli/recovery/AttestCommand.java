@@ -17,19 +17,33 @@ import picocli.CommandLine.Command;
           + " plan is lost. Needs scope recovery."
     })
 public final class AttestCommand extends ResumeCommand {
+  private List<Topology.Node> nodesWithProcess = List.of();
+
+  /** Probes the missing nodes of all waiting groups together, because a probe can take long. */
   @Override
   List<GroupRecovery> readGroups(RecoveryCalls calls) {
-    return calls.readGroupsOfAllLayouts();
+    List<GroupRecovery> groups = calls.readGroupsOfAllLayouts();
+    nodesWithProcess =
+        ProcessProbe.listNodesWithProcess(
+            groups.stream()
+                .filter(group -> group.hasMajority() && group.isWaiting())
+                .flatMap(group -> group.missingNodes().stream())
+                .distinct()
+                .toList());
+    return groups;
   }
 
   @Override
   Optional<String> findRefusal(GroupRecovery group) {
-    List<Topology.Node> unstoppedNodes = ProcessProbe.listNodesWithProcess(group.missingNodes());
+    List<Topology.Node> unstoppedNodes = group.missingNodes().stream().filter(nodesWithProcess::contains).toList();
     if (!unstoppedNodes.isEmpty()) {
       return Optional.of(
           "the processes of "
               + GroupRecovery.joinNames(unstoppedNodes)
-              + " do not answer, but still hold their ports; stop them, or let them continue");
+              + " do not answer, but still hold their ports; stop them, or let them continue. If a proxy"
+              + " in front of a stopped node holds a connection for "
+              + ProcessProbe.PROXY_TIMEOUT.toSeconds()
+              + " s, stop that proxy");
     }
     return group.meetsEveryMajority(RecoveryAnswer::witness)
         ? Optional.empty()

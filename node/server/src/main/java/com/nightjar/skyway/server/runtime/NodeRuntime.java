@@ -2,6 +2,7 @@ package com.nightjar.skyway.server.runtime;
 
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.replica.NodeStatus;
+import com.nightjar.skyway.replication.ReplicationStatus;
 import com.nightjar.skyway.server.configuration.ApiConfig;
 import com.nightjar.skyway.server.http.ApiServer;
 import com.nightjar.skyway.server.scheduling.StepScheduler;
@@ -20,7 +21,11 @@ import org.slf4j.Logger;
 /** One running node. If its start fails, or it reports a failure, the process must exit. */
 public final class NodeRuntime {
 
+  /** Slow disks extend it. See {@link #waitForHandover}. */
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(2);
+
+  /** How long after the start of a shutdown a handover ends, so that the files close within 28 s. */
+  private static final Duration HANDOVER_DEADLINE = Duration.ofSeconds(22);
 
   /** Longer than the age of a published status. */
   private static final Duration STATUS_POLL_INTERVAL = Duration.ofMillis(60);
@@ -157,6 +162,7 @@ public final class NodeRuntime {
       return;
     }
     logger.info("shutting down");
+    long deadlineNanos = System.nanoTime() + HANDOVER_DEADLINE.toNanos();
     layoutManager.stopChanges();
     List<GenerationRuntime> replicas = generations.listReplicas();
     api.drainConnections(
@@ -164,11 +170,28 @@ public final class NodeRuntime {
         () -> {
           replicas.forEach(replica -> replica.getService().refuseRequests());
           replicas.forEach(GenerationRuntime::startHandover);
-          waitUntil(
-              () -> replicas.stream().noneMatch(GenerationRuntime::isHandoverPending),
-              HANDOVER_TIMEOUT);
+          waitForHandover(replicas, deadlineNanos);
         });
     stopNode();
+  }
+
+  /**
+   * A proxy takes up to four syncs of the slowest voter of the fastest majority: the one in
+   * progress, the suspension, and two for the holder to catch up. That is twice the allowance.
+   */
+  private static void waitForHandover(List<GenerationRuntime> replicas, long deadlineNanos)
+      throws InterruptedException {
+    long startNanos = System.nanoTime();
+    long allowanceMicros = 0;
+    do {
+      Thread.sleep(STATUS_POLL_INTERVAL);
+      for (GenerationRuntime replica : replicas) {
+        ReplicationStatus status = replica.getService().getStatus().replication();
+        allowanceMicros = Math.max(allowanceMicros, status.syncAllowanceMicros());
+      }
+    } while (replicas.stream().anyMatch(GenerationRuntime::isHandoverPending)
+        && System.nanoTime() - startNanos < HANDOVER_TIMEOUT.toNanos() + 2 * allowanceMicros * 1_000
+        && System.nanoTime() - deadlineNanos < 0);
   }
 
   /** Stops the threads and closes the files, without a handover. */

@@ -56,6 +56,8 @@ Beside a silent minority, a power loss or a lost disk that leaves fewer than f +
 **What is left.** That wait, because no disk can prove after a reboot that it is current ([Recovery](recovery.md#what-cannot-be-done), first row). A suspended member, also behind a rejecting firewall (second row).
 A full stop, and a crash in the first 30 s of a silence: the missing nodes may have continued with copies of the waiting disks.
 
+Since cluster version 6, [a resumption needs no absence](needless-attestations.md), and a full stop of under 10 s needs no voter. That file lists the waits that remain.
+
 **Tests.** `ResumptionTest`, `RestartScheduleTest` and `RestartRecordFileTest`. Four of seven simulator seeds restart nodes within one boot.
 `lab/known-bugs/run.py majority-waits-for-attestation` runs the fixed and the open cases.
 

@@ -17,6 +17,9 @@ They had hidden real stalls: [a node that takes a backward step late](bug-positi
 **Tests.** `ProgressCheckerTest` has both rows. `findsSuspensionThatFollowsRepair` and the counter's case fail with the check of 35731003.
 Seeds 85001773 and 87003412 had failed at older commits. They pass now, and their causes were not traced.
 
-**What remains.** Seed 96000093 at ab4143d6 is the first row's known issue, but fails. A node was cut off and suspended while another was leaving, and that one stopped 50 ms later.
-The check forgets a suspension while the node reports that it votes and no peer reports the suspension. In this seed the peer's report ended one poll before the node's.
-The check is unchanged. `SuspensionScheduleTest.waitsForAttestationAfterPeerLeavesDuringPartition` expects the wait.
+**A suspension that the check forgot.** Seed 96000093 at ab4143d6 was the first row's known issue, but failed. The check forgot a suspension while the node reported that it voted and no peer reported the suspension.
+In this seed the peer's report ended one poll before the node's.
+
+The status now has the incarnations that a member knows, and a node is exempt exactly while some member has known a suspension above the incarnation of its last vote.
+That is stricter too: a peer's outdated report of a suspension used to exempt a node that had since recovered.
+`ProgressCheckerTest.attestsSuspendedNodeWhenRepairCoincidesWithItsNotice` stalls the node at 20 offsets around its notice. The earlier check fails it.

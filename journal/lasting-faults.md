@@ -13,7 +13,7 @@ The check does what the README tells an operator, and only where a known issue a
 
 | known issue | condition | step |
 |---|---|---|
-| majority-waits-for-attestation | At most 2f nodes are repaired. None votes, or at most f do and the majority needs a node that has never voted, was rebooted, crashed in the first 30 s of a missing node's silence, or was suspended after a refused connection or a SIGTERM. | Stops the others, and attests. |
+| majority-waits-for-attestation | At most 2f nodes are repaired. At most f vote, and one of the [remaining reasons](needless-attestations.md) applies. A suspension counts only after a refused connection or a SIGTERM. | Stops the others, and attests. |
 | minority-clock-sets-time | The same, without a voter. | Corrects those clocks. |
 | unused-disk-needs-attestation | At most f repaired nodes are witnesses, and one has an unused disk. | Stops the others, and attests. |
 | positions-lead-after-clock-error | After a majority's error, position clocks differ by over 5 s. | Corrects the clocks, and skips twice the difference. |
@@ -24,7 +24,7 @@ It found a [400 for a valid flight](bug-positions-lead-after-clock-error.md), a 
 
 Seed 26 was a fault of the check. Restarts during a clock error left the shards' position clocks 1.4 s apart at half speed, so a verdict across them needed 2.8 s, and each probe waited 2 s. During a majority's error a probe now waits 12 s.
 
-**Limits.** The random faults last less than 30 s, so a crashed node that a bare majority needs is nearly always exempt. `ProgressCheckerTest` and `RecoveryScenarios.restartMajorityWithinOneBoot` cover later crashes.
+**Limits.** The random faults last less than 30 s, so before cluster version 6 a crashed node that a bare majority needs is nearly always exempt. `ProgressCheckerTest` and `RecoveryScenarios.restartMajorityWithinOneBoot` cover later crashes.
 Seed 85001773 failed once on an unmerged build, and was not traced. It passes now, but a seed replays only at the same commit.
 The counts below are from before refused connections caused suspensions again.
 

@@ -7,9 +7,6 @@ Independent testers (models) reproduced these on real processes. Lost data, wron
 | limits 6 | Emergencies and closures wait 11 to 13 s behind their operator's bookings | `ReadScheduler` has one queue for each operator, without priorities |
 | limits 7 | Eight operators' large caps get a small operator refused | `FairQueue` takes a cap's whole cost from the node's bucket |
 | limits 9 | One plan of 950 kB on links of 5 Mbit/s costs the majority | An entry is never split, and reports wait behind it |
-| core 3 | Short stalls keep a silent minority from becoming absent | `Suspensions.classifyPeers` restarts its 30 s whenever the majority lapses |
-| core 4 | SIGTERM on a slow disk leaves without proxies | The wait for proxies is a fixed 2 s |
-| public 5 | `cluster attest` refuses behind a TCP proxy | `ProcessProbe` takes 2 s of silence for a process |
 
 ## Leads on the fixes of 0.5.0
 

@@ -23,17 +23,22 @@ CAPACITY_CHANGE = create_plan(
 
 
 @pytest.mark.slow
-def test_attested_majority_serves_while_one_of_its_clocks_is_ahead():
+@pytest.mark.parametrize("reboots", [False, True])
+def test_attested_majority_serves_while_one_of_its_clocks_is_ahead(reboots):
+    """After a reboot, nothing shows which of the two clocks is wrong."""
     with create_small_cluster() as cluster:
         majority = cluster.names[:2]
         cluster.submit_plan(create_indexed_flight("before", 0))
         cluster.kill_nodes()
+        if reboots:
+            cluster.erase_restart_records()
         cluster.launch_nodes(majority[0])
         cluster.launch_nodes(majority[1], environment=create_clock_environment(DAY_SECONDS))
         cluster.wait_until_live(*majority)
         time.sleep(3)
         assert not cluster.are_healthy(majority[0])
-        cluster.run_command("cluster", "confirm-time", format_time(cluster.get_time()))
+        if reboots:
+            cluster.run_command("cluster", "confirm-time", format_time(cluster.get_time()))
         cluster.run_command("cluster", "attest", "--no-session")
         assert cluster.poll_until_healthy(*majority, timeout_seconds=15), cluster.read_health(*majority)
 

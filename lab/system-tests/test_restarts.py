@@ -18,11 +18,14 @@ from cluster_harness import (
     poll_until,
     require,
 )
+from cluster_harness.disk_faults import DiskFaults
 from cluster_harness.scenarios import create_indexed_flight, create_small_cluster
 
 NODE_A, NODE_B, NODE_C = "region0-0", "region1-0", "region2-0"
 # Longer than the timeout after which peers record a silent node as absent.
 ABSENCE_SECONDS = 35
+# A restart that takes less time needs no voter.
+MAX_INTERRUPTION_SECONDS = 10
 
 waits_for_attestation = pytest.mark.known_bug("majority-waits-for-attestation")
 
@@ -63,9 +66,19 @@ def crash_beside_isolated_node(cluster, isolation_seconds=ABSENCE_SECONDS, reboo
     return NODE_B, NODE_C
 
 
-def restart_majority_after_full_stop(cluster):
+def restart_majority_after_long_full_stop(cluster):
+    cluster.kill_nodes()
+    time.sleep(MAX_INTERRUPTION_SECONDS)
+    cluster.launch_nodes(NODE_B, NODE_C)
+    return NODE_B, NODE_C
+
+
+def restart_majority_after_short_full_stop(cluster):
+    start = time.monotonic()
     cluster.kill_nodes()
     cluster.launch_nodes(NODE_B, NODE_C)
+    cluster.wait_until_live(NODE_B, NODE_C)
+    require(time.monotonic() - start < MAX_INTERRUPTION_SECONDS - 2, "the nodes started too slowly")
     return NODE_B, NODE_C
 
 
@@ -79,10 +92,9 @@ def restart_majority_after_full_stop(cluster):
             partial(crash_beside_isolated_node, clock_step_seconds=3), 45, id="clock-step", marks=waits_for_attestation
         ),
         pytest.param(crash_beside_isolated_node, 40, id="late-crash"),
-        pytest.param(
-            partial(crash_beside_isolated_node, isolation_seconds=3), 40, id="crash", marks=waits_for_attestation
-        ),
-        pytest.param(restart_majority_after_full_stop, 40, id="full-stop", marks=waits_for_attestation),
+        pytest.param(partial(crash_beside_isolated_node, isolation_seconds=3), 40, id="crash"),
+        pytest.param(restart_majority_after_long_full_stop, 40, id="full-stop", marks=waits_for_attestation),
+        pytest.param(restart_majority_after_short_full_stop, 40, id="short-stop", marks=pytest.mark.needs_idle_cores),
         pytest.param(restart_suspended_node_after_crash_of_peer, 40, id="refused", marks=waits_for_attestation),
     ],
 )
@@ -140,6 +152,22 @@ def test_node_rejoins_after_sigterm_while_its_stream_has_a_surrogate():
         cluster.terminate_nodes(NODE_B)
         cluster.launch_nodes(NODE_B)
         assert_majority_decides(cluster, [NODE_A, NODE_B], NODE_A, create_indexed_flight("after", 3), 45)
+
+
+def test_node_rejoins_after_sigterm_on_a_slow_disk_and_a_reboot():
+    with create_small_cluster(auto_start=False) as cluster:
+        faults = DiskFaults(cluster.directory)
+        cluster.launch_nodes(NODE_A, NODE_C)
+        cluster.launch_nodes(NODE_B, environment=faults.environment)
+        cluster.wait_until_healthy()
+        cluster.signal_nodes(signal.SIGSTOP, NODE_C)
+        time.sleep(3)
+        faults.delay_writes(".log", 2500)
+        time.sleep(3)
+        cluster.terminate_nodes(NODE_B)
+        cluster.erase_restart_records()
+        cluster.launch_nodes(NODE_B)
+        assert_majority_decides(cluster, [NODE_A, NODE_B], NODE_A, create_indexed_flight("after", 0), 45)
 
 
 def test_one_of_two_processes_with_the_same_name_exits():

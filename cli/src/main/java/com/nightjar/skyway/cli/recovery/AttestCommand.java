@@ -35,7 +35,8 @@ public final class AttestCommand extends ResumeCommand {
 
   @Override
   Optional<String> findRefusal(GroupRecovery group) {
-    List<Topology.Node> unstoppedNodes = group.missingNodes().stream().filter(nodesWithProcess::contains).toList();
+    List<Topology.Node> unstoppedNodes =
+        group.missingNodes().stream().filter(nodesWithProcess::contains).toList();
     if (!unstoppedNodes.isEmpty()) {
       return Optional.of(
           "the processes of "

@@ -35,7 +35,7 @@ final class ClockSynchronizer {
    */
   private long reachedMicros;
 
-  /** The time that an operator has stated during this recovery. */
+  /** The time that an operator or the restart record has stated during this recovery. */
   private OptionalLong statedOffset = OptionalLong.empty();
 
   private long shardCorrectionMicros;

@@ -68,6 +68,7 @@ final class FrameFactory {
             member.isVoting,
             member.isLeaving,
             member.isResumed,
+            member.isContinuous && member.isVersion6Active,
             member.longSilentMask,
             member.absentMask,
             member.durableIncarnations[link.peer],

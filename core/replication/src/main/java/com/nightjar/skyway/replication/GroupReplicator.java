@@ -6,6 +6,7 @@ import java.util.List;
 
 /** Connects the parts of one member, and fixes the order in which they run. */
 final class GroupReplicator implements Replicator {
+  private final ReplicationEnvironment environment;
   private final MemberState member;
   private final MemberClock clock;
   private final ListenerQueue events;
@@ -44,6 +45,7 @@ final class GroupReplicator implements Replicator {
       ReplicationConfig config,
       ReplicationEnvironment environment,
       ReplicationListener<?> listener) {
+    this.environment = environment;
     member = new MemberState(config);
     clock = new MemberClock(environment, member);
     events = new ListenerQueue(listener, member);
@@ -152,6 +154,7 @@ final class GroupReplicator implements Replicator {
     member.releasedPosition = Math.max(0, storedPosition);
     replay.finishReplay();
     if (resumption.resumeIncarnation()) {
+      resumption.findServiceMicros().ifPresent(synchronizer::confirmTime);
       recovery.startRecovery();
     } else {
       recovery.startIncarnation();
@@ -202,6 +205,7 @@ final class GroupReplicator implements Replicator {
   public void flushOutput() {
     requireStarted(true, "flushOutput");
     startStep();
+    member.isVersion6Active = environment.isVersion6Active();
     sender.refreshLinkStates();
     synchronizer.steerClocks();
     suspensions.suspendSilentPeers();

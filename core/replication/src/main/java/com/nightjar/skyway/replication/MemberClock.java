@@ -31,6 +31,11 @@ final class MemberClock {
     return nowMicros;
   }
 
+  /** Returns the time of the last {@link #updateNow} on the clock that all processes share. */
+  long getMachineMicros() {
+    return originMicros + nowMicros;
+  }
+
   long getWallMicros() {
     return environment.getWallClockMicros();
   }

@@ -32,6 +32,15 @@ final class MemberState {
   /** See {@link Resumption}. It ends with the incarnation. */
   boolean isResumed;
 
+  /**
+   * This process has resumed, and since the member's last vote no restart or pause has interrupted
+   * it for {@link Resumption#MAX_PAUSE_MICROS}.
+   */
+  boolean isContinuous;
+
+  /** See {@link ReplicationEnvironment#isVersion6Active}. It is refreshed at each flush. */
+  boolean isVersion6Active;
+
   /** This process voted until a pause, and has resumed after it. It ends at the next vote. */
   boolean wasPausedAsVoter;
 
@@ -128,6 +137,7 @@ final class MemberState {
     ownIncarnation = (((incarnations[memberIndex] >>> NONCE_BITS) + 1) << NONCE_BITS) | nonce;
     incarnations[memberIndex] = ownIncarnation;
     isResumed = false;
+    isContinuous = false;
     wasPausedAsVoter = false;
     longSilentMask = 0;
     absentMask = 0;
@@ -166,7 +176,11 @@ final class MemberState {
   }
 
   boolean isSuspended(int member) {
-    return getNonce(incarnations[member]) == SUSPENSION_NONCE;
+    return isSuspension(incarnations[member]);
+  }
+
+  static boolean isSuspension(long incarnation) {
+    return getNonce(incarnation) == SUSPENSION_NONCE;
   }
 
   long getSuspendedIncarnation(int member) {

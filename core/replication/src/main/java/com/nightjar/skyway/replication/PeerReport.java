@@ -7,6 +7,7 @@ import java.util.List;
  * What a member tells one peer about itself in every frame.
  *
  * @param isResumed the sender's incarnation is a {@link Resumption}
+ * @param isContinuous see {@link MemberState#isContinuous}
  * @param longSilentMask the members that the sender is ready to find absent
  * @param absentMask the members that a majority has found silent for long. See {@link Suspensions}
  * @param storedIncarnation the recipient's incarnation in the sender's durable log
@@ -19,6 +20,7 @@ record PeerReport(
     boolean isVoting,
     boolean isLeaving,
     boolean isResumed,
+    boolean isContinuous,
     int longSilentMask,
     int absentMask,
     long storedIncarnation,
@@ -36,6 +38,7 @@ record PeerReport(
   static PeerReport createEmptyReport(int memberCount) {
     List<StreamReport> streams = Collections.nCopies(memberCount, StreamReport.EMPTY);
     return new PeerReport(
+        false,
         false,
         false,
         false,

@@ -126,6 +126,7 @@ final class Recovery {
         member.isUnused(),
         hasRun(),
         message.listNames(member.getDurableSuspendedMask()),
+        Arrays.stream(member.incarnations).boxed().toList(),
         isAwaitingProxies,
         isFounder);
   }
@@ -177,6 +178,7 @@ final class Recovery {
   /** A report supports a quorum only with the logs that the peer had in that role. */
   private boolean hasSameRole(RecoveryResponse first, RecoveryResponse second) {
     return first.report.isVoting() == second.report.isVoting()
+        && first.report.isContinuous() == second.report.isContinuous()
         && first.report.recovery().isWitness() == second.report.recovery().isWitness()
         && first.report.recovery().isUnused() == second.report.recovery().isUnused()
         && first.report.recovery().isAttested() == second.report.recovery().isAttested()

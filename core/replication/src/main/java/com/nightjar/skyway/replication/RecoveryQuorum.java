@@ -16,6 +16,7 @@ final class RecoveryQuorum {
   private int lostDataMask;
   private int proxyMask;
   private int resumedMask;
+  private int continuousMask;
   private int pausedMask;
   private int absentMask;
   private boolean isFirstStartBlocked;
@@ -24,6 +25,7 @@ final class RecoveryQuorum {
   RecoveryQuorum(MemberState member, List<RecoveryResponse> answers) {
     this.member = member;
     absentMask = member.absentMask;
+    continuousMask = member.isContinuous ? MemberMasks.addMember(0, member.memberIndex) : 0;
     addMember(member.memberIndex, false, member.createRecoveryReport());
     for (RecoveryResponse answer : answers) {
       addMember(answer.link.peer, answer.report.isVoting(), answer.report.recovery());
@@ -32,6 +34,9 @@ final class RecoveryQuorum {
       absentMask &= answer.getAbsentMask(member);
       if (answer.report.isResumed()) {
         resumedMask = MemberMasks.addMember(resumedMask, answer.link.peer);
+      }
+      if (answer.report.isContinuous()) {
+        continuousMask = MemberMasks.addMember(continuousMask, answer.link.peer);
       }
     }
     // Unused disks alone make no first start.
@@ -67,19 +72,26 @@ final class RecoveryQuorum {
   }
 
   /**
-   * Returns whether this member has resumed, and forms a majority with voting or resumed peers. A
-   * voter must account for each missing member, because that one may know of an attestation that
-   * has replaced some of these machines. A majority that was only paused needs no voter, because
-   * none of its processes has stopped.
+   * Returns whether this member has resumed, and the answers rule out that an attestation has
+   * replaced its machine. Every voter would know of one. So would one of f + 1 continuous members,
+   * because an attested member's earlier machine is not continuous. A majority that was only paused
+   * needs neither, because none of its processes has stopped.
    */
   boolean hasResumedQuorum() {
-    boolean hasResumedMajority =
-        voterMask != 0
-            && (getMissingMask() & ~(absentMask | proxyMask)) == 0
-            && 1 + Integer.bitCount(voterMask | resumedMask) >= member.majority;
+    boolean isAttestationExcluded =
+        member.isVersion6Active
+            ? voterMask != 0 || Integer.bitCount(continuousMask) > member.getFaultLimit()
+            : hasVersion5ResumedMajority();
     return member.isResumed
-        && (hasResumedMajority
+        && (isAttestationExcluded
             || (member.wasPausedAsVoter && Integer.bitCount(pausedMask) >= member.majority));
+  }
+
+  /** The stricter rule of release 0.4.0, which is the only use of absences. */
+  private boolean hasVersion5ResumedMajority() {
+    return voterMask != 0
+        && (getMissingMask() & ~(absentMask | proxyMask)) == 0
+        && 1 + Integer.bitCount(voterMask | resumedMask) >= member.majority;
   }
 
   boolean hasFirstStartExpired() {

@@ -10,6 +10,7 @@ import java.util.List;
  * @param isUnused the member has never voted, with any disk
  * @param hasRun the member knows of a ballot or of lost data, so its group has run before
  * @param suspendedMembers the names of the members that must recover before their votes count again
+ * @param knownIncarnations the highest known incarnation of each member
  * @param isAwaitingProxies a member is unreachable, or has echoed no frame since {@link
  *     Replicator#startHandover}, and no peer holds its proxy, so a restart of this member might
  *     have to wait for it
@@ -21,14 +22,20 @@ public record RecoveryStatus(
     boolean isUnused,
     boolean hasRun,
     List<String> suspendedMembers,
+    List<Long> knownIncarnations,
     boolean isAwaitingProxies,
     boolean isFounder) {
   public static final RecoveryStatus UNKNOWN =
-      new RecoveryStatus(0, false, false, false, List.of(), false, false);
+      new RecoveryStatus(0, false, false, false, List.of(), List.of(), false, false);
 
   /** Returns whether the disk, unless it is an old copy, has all votes in a group that has run. */
   public boolean hasAllVotes() {
     return isWitness || (isUnused && hasRun);
+  }
+
+  /** Returns whether an element of {@link #knownIncarnations} is a suspension. */
+  public static boolean isSuspension(long incarnation) {
+    return MemberState.isSuspension(incarnation);
   }
 
   public static final int INCARNATION_RESIDUE_COUNT = 32;

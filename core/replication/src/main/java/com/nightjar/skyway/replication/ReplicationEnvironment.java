@@ -8,8 +8,11 @@ public interface ReplicationEnvironment {
   /** Returns the local wall clock in Unix microseconds. It may be wrong and may jump. */
   long getWallClockMicros();
 
-  /** Returns a clock for timeouts that never decreases. */
+  /** Returns a clock that never decreases, and that the processes of one boot share. */
   long getMonotonicMicros();
+
+  /** Returns whether the rules and frames that release 0.4.0 lacks may be used. */
+  boolean isVersion6Active();
 
   /**
    * Sends a live frame, copying it before returning. Frames arrive intact, and usually in order,

@@ -10,6 +10,7 @@ final class ReportCodec {
   private static final int LEAVING_FLAG = 2;
   private static final int RESUMED_FLAG = 4;
   private static final int ABSENCES_FLAG = 8;
+  private static final int CONTINUOUS_FLAG = 16;
 
   // The flags of a recovery report. Its masks are usually empty, and then omitted.
   private static final int WITNESS_FLAG = 1;
@@ -40,6 +41,7 @@ final class ReportCodec {
             ((report.isVoting() ? VOTING_FLAG : 0)
                 | (report.isLeaving() ? LEAVING_FLAG : 0)
                 | (report.isResumed() ? RESUMED_FLAG : 0)
+                | (report.isContinuous() ? CONTINUOUS_FLAG : 0)
                 | (hasAbsences ? ABSENCES_FLAG : 0)));
     if (hasAbsences) {
       output.putInt(report.longSilentMask()).putInt(report.absentMask());
@@ -108,6 +110,7 @@ final class ReportCodec {
         (flags & VOTING_FLAG) != 0,
         (flags & LEAVING_FLAG) != 0,
         (flags & RESUMED_FLAG) != 0,
+        (flags & CONTINUOUS_FLAG) != 0,
         hasAbsences ? input.getInt() : 0,
         hasAbsences ? input.getInt() : 0,
         FieldCodec.readUnsigned(input, "storedIncarnation"),

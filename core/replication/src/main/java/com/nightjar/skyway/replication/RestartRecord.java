@@ -9,6 +9,20 @@ package com.nightjar.skyway.replication;
  * @param absentMask the members that were absent for the process, and that it has not heard since
  */
 public record RestartRecord(
-    long incarnation, long syncedIncarnation, long syncedSequence, int absentMask) {
-  public static final RestartRecord NONE = new RestartRecord(0, 0, 0, 0);
+    long incarnation,
+    long syncedIncarnation,
+    long syncedSequence,
+    int absentMask,
+    Heartbeat heartbeat) {
+  public static final RestartRecord NONE = new RestartRecord(0, 0, 0, 0, Heartbeat.NONE);
+
+  /**
+   * The last time at which a process was voting or {@link MemberState#isContinuous continuous}.
+   *
+   * @param machineMicros that time by {@link ReplicationEnvironment#getMonotonicMicros}
+   * @param serviceMicros that time by the service time of the last voting process
+   */
+  public record Heartbeat(long machineMicros, long serviceMicros) {
+    public static final Heartbeat NONE = new Heartbeat(0, 0);
+  }
 }

@@ -1,16 +1,22 @@
 package com.nightjar.skyway.replication;
 
+import com.nightjar.skyway.replication.RestartRecord.Heartbeat;
+import java.util.OptionalLong;
+
 /**
  * Lets a voter that restarts within one boot continue like one that was paused. Its {@link
  * RestartRecord} proves that its log lacks nothing that it has reported. It takes the very next
  * incarnation, so whatever has superseded the previous process supersedes this one too.
  *
  * <p>A process that was paused for {@link #MAX_PAUSE_MICROS} must resume too, because its member
- * may have been moved to another machine and attested meanwhile.
+ * may have been moved to another machine and attested meanwhile. A shorter pause or restart rules
+ * that out, so it leaves the member <i>continuous</i>.
  */
 final class Resumption {
   /** No shorter than the time for which a replica without a majority answers reads. */
   static final long MAX_PAUSE_MICROS = 10_000_000;
+
+  private static final long HEARTBEAT_INTERVAL_MICROS = 100_000;
 
   private final ReplicationEnvironment environment;
   private final MemberState member;
@@ -45,7 +51,17 @@ final class Resumption {
             && storedRecord.incarnation() != 0
             && member.resumeIncarnation(storedRecord.incarnation());
     member.absentMask = isResumed ? storedRecord.absentMask() : 0;
+    long heartbeatAgeMicros = getHeartbeatAgeMicros();
+    member.isContinuous =
+        isResumed && heartbeatAgeMicros >= 0 && heartbeatAgeMicros < MAX_PAUSE_MICROS;
     return isResumed;
+  }
+
+  /** Returns the service time that the last voting process of this boot would show now. */
+  OptionalLong findServiceMicros() {
+    return storedRecord.heartbeat().equals(Heartbeat.NONE)
+        ? OptionalLong.empty()
+        : OptionalLong.of(storedRecord.heartbeat().serviceMicros() + getHeartbeatAgeMicros());
   }
 
   /** Takes another incarnation after a long pause of this process, and returns whether it did. */
@@ -56,6 +72,7 @@ final class Resumption {
       return false;
     }
     member.wasPausedAsVoter |= member.isVoting;
+    member.isContinuous = false;
     if (!canResume() || !member.resumeIncarnation(member.ownIncarnation)) {
       member.startIncarnation();
     }
@@ -92,13 +109,28 @@ final class Resumption {
     if (!canResume()) {
       return RestartRecord.NONE;
     }
-    return member.durableIncarnations[member.memberIndex] == member.ownIncarnation
-        ? new RestartRecord(
-            member.ownIncarnation, member.ownIncarnation, member.durableSequence, member.absentMask)
-        : new RestartRecord(
-            member.ownIncarnation,
-            storedRecord.syncedIncarnation(),
-            storedRecord.syncedSequence(),
-            member.absentMask);
+    boolean isSynced = member.durableIncarnations[member.memberIndex] == member.ownIncarnation;
+    return new RestartRecord(
+        member.ownIncarnation,
+        isSynced ? member.ownIncarnation : storedRecord.syncedIncarnation(),
+        isSynced ? member.durableSequence : storedRecord.syncedSequence(),
+        member.absentMask,
+        createHeartbeat());
+  }
+
+  private Heartbeat createHeartbeat() {
+    if (!(member.isVoting || member.isContinuous)
+        || getHeartbeatAgeMicros() < HEARTBEAT_INTERVAL_MICROS) {
+      return storedRecord.heartbeat();
+    }
+    return new Heartbeat(
+        clock.getMachineMicros(),
+        member.isVoting ? clock.getServiceMicros() : findServiceMicros().orElseThrow());
+  }
+
+  private long getHeartbeatAgeMicros() {
+    return storedRecord.heartbeat().equals(Heartbeat.NONE)
+        ? Long.MAX_VALUE
+        : clock.getMachineMicros() - storedRecord.heartbeat().machineMicros();
   }
 }

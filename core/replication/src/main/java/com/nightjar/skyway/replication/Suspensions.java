@@ -8,7 +8,7 @@ import java.util.function.ToIntFunction;
  * suspension costs time, never safety.
  *
  * <p>A peer that is only silent for long is <i>absent</i>. It can still complete any majority, and
- * a {@link Resumption} does not wait for it.
+ * before cluster version 6 a {@link Resumption} waits for every other missing peer.
  */
 final class Suspensions {
   private static final long ABSENCE_TIMEOUT_MICROS = 30_000_000;

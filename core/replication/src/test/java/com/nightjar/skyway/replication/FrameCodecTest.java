@@ -103,6 +103,7 @@ class FrameCodecTest {
             true,
             false,
             true,
+            true,
             3,
             2,
             6,

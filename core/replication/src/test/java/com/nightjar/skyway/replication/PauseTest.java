@@ -2,8 +2,8 @@ package com.nightjar.skyway.replication;
 
 import static com.nightjar.skyway.replication.RecoverySteps.attestMembers;
 import static com.nightjar.skyway.replication.RecoverySteps.commitEntry;
-import static com.nightjar.skyway.replication.RecoverySteps.copyDisk;
 import static com.nightjar.skyway.replication.RecoverySteps.crashAndSuspend;
+import static com.nightjar.skyway.replication.RecoverySteps.moveMember;
 import static com.nightjar.skyway.replication.RecoverySteps.requireWaiting;
 import static com.nightjar.skyway.replication.SimulatedGroup.SECOND_MICROS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -142,15 +142,6 @@ class PauseTest {
     earlier.getLast().crashProcess();
     group.network.healLinks();
     requireWaiting(group, earlier.subList(0, 1), "missing: m1");
-  }
-
-  /** Starts the member on a new machine with a current copy of its disk, which gets its frames. */
-  private static SimulatedMember moveMember(SimulatedGroup group, SimulatedMember earlier) {
-    SimulatedMember moved = new SimulatedMember(group, earlier.index);
-    moved.disk = copyDisk(earlier);
-    group.members.set(earlier.index, moved);
-    moved.startProcess();
-    return moved;
   }
 
   private static SimulatedGroup startGroup(int memberCount) {

@@ -42,6 +42,12 @@ class RandomFaultTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5, 12})
+  void keepsInvariantsWhenEarlierMachinesReturnAfterAttestation(int memberCount) {
+    runSeeds(memberCount, 0, group -> new MoveSchedule(group).runSchedule());
+  }
+
   private static void applyFaultsWithLongPauses(SimulatedGroup group, FaultSchedule faults) {
     long minPauseMicros = Resumption.MAX_PAUSE_MICROS - SimulatedGroup.SECOND_MICROS / 4;
     faults.applyFaults(4 * SimulatedGroup.SECOND_MICROS);
@@ -57,6 +63,12 @@ class RandomFaultTest {
   }
 
   private static void runSeeds(int memberCount, Consumer<SimulatedGroup> runGroup) {
+    // A group without a member to spare never fences.
+    runSeeds(memberCount, memberCount < 3 ? 0 : 1, runGroup);
+  }
+
+  private static void runSeeds(
+      int memberCount, int minLimitedThirds, Consumer<SimulatedGroup> runGroup) {
     int seedCount = SEED_FACTOR * (memberCount == 12 ? 6 : 30);
     long limitedSeedCount =
         LongStream.range(FIRST_SEED, FIRST_SEED + seedCount)
@@ -71,8 +83,7 @@ class RandomFaultTest {
               }
             })
             .count();
-    // A group without a member to spare never fences.
-    assertThat(limitedSeedCount).isGreaterThanOrEqualTo(memberCount < 3 ? 0 : seedCount / 3);
+    assertThat(limitedSeedCount).isGreaterThanOrEqualTo(minLimitedThirds * seedCount / 3);
   }
 
   @Test

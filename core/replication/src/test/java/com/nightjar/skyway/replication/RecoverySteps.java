@@ -50,6 +50,15 @@ final class RecoverySteps {
     assertThat(members).allMatch(member -> member.attestMember(createStatement));
   }
 
+  /** Starts the member on a new machine with a current copy of its disk, which gets its frames. */
+  static SimulatedMember moveMember(SimulatedGroup group, SimulatedMember earlier) {
+    SimulatedMember moved = new SimulatedMember(group, earlier.index);
+    moved.disk = copyDisk(earlier);
+    group.members.set(earlier.index, moved);
+    moved.startProcess();
+    return moved;
+  }
+
   static SimulatedDisk copyDisk(SimulatedMember member) {
     return member.disk.copyWithStore(member.disk);
   }

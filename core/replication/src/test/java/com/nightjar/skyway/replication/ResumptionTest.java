@@ -7,10 +7,12 @@ import static com.nightjar.skyway.replication.RecoverySteps.crashAndSuspend;
 import static com.nightjar.skyway.replication.RecoverySteps.requireWaiting;
 import static com.nightjar.skyway.replication.SimulatedGroup.SECOND_MICROS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Partitions, and restarts within one boot. All times are simulated. */
@@ -32,9 +34,19 @@ class ResumptionTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {3, 4, 5, 12})
-  void resumesEachMemberBesideAbsentMinority(int memberCount) {
+  @CsvSource({
+    "3, true",
+    "4, true",
+    "5, true",
+    "12, true",
+    "3, false",
+    "4, false",
+    "5, false",
+    "12, false"
+  })
+  void resumesEachMemberBesideAbsentMinority(int memberCount, boolean isVersion6) {
     SimulatedGroup sized = startGroup(memberCount);
+    sized.isVersion6Active = isVersion6;
     int majority = memberCount / 2 + 1;
     sized.members.subList(majority, memberCount).forEach(SimulatedMember::crashProcess);
     sized.runFor(ABSENCE_MICROS);
@@ -42,6 +54,87 @@ class ResumptionTest {
     sized.verifyConvergence();
     sized.getMember(0).restartProcess();
     sized.verifyConvergence();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4, 5, 12})
+  void resumesBesideOneVoterWhenAllOthersFailTogether(int memberCount) {
+    SimulatedGroup sized = startGroup(memberCount);
+    sized.members.subList(1, memberCount).forEach(SimulatedMember::crashProcess);
+    sized.runFor(2 * Resumption.MAX_PAUSE_MICROS);
+    sized.members.subList(1, memberCount / 2 + 1).forEach(SimulatedMember::startProcess);
+    sized.verifyConvergence();
+  }
+
+  /** The resumed members are no majority, but as voters they let the rebooted one recover. */
+  @Test
+  void resumesBesideOneVoterAndRebootedMember() {
+    SimulatedGroup sized = startGroup(12);
+    sized.members.subList(1, 12).forEach(SimulatedMember::crashProcess);
+    sized.runFor(2 * Resumption.MAX_PAUSE_MICROS);
+    sized.getMember(1).hasRebooted = () -> true;
+    sized.members.subList(1, 7).forEach(SimulatedMember::startProcess);
+    sized.verifyConvergence();
+  }
+
+  /** Each stall ends the bare majority for a moment. */
+  @Test
+  void resumesAfterRepeatedStallsBesideSilentMember() {
+    third.crashProcess();
+    for (int count = 0; count < 4; count++) {
+      second.pauseProcess(SECOND_MICROS);
+      group.runFor(20 * SECOND_MICROS);
+    }
+    first.crashProcess();
+    group.runFor(2 * Resumption.MAX_PAUSE_MICROS);
+    first.startProcess();
+    group.verifyConvergence();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 0", "5, 0", "4, 1", "12, 0", "12, 1"})
+  void resumesWithoutVoterAfterShortFullStop(int memberCount, int rebootCount) {
+    SimulatedGroup sized = startGroup(memberCount);
+    sized.members.forEach(SimulatedMember::crashProcess);
+    sized.runFor(9 * SECOND_MICROS);
+    sized.members.subList(0, rebootCount).forEach(member -> member.hasRebooted = () -> true);
+    sized.members.subList(0, memberCount / 2 + 1).forEach(SimulatedMember::startProcess);
+    sized.verifyConvergence();
+  }
+
+  @Test
+  void staysContinuousThroughLongWaitAndFurtherShortRestarts() {
+    group.members.forEach(member -> group.network.isolateMember(member.index, true, true));
+    for (int count = 0; count < 3; count++) {
+      group.runFor(2 * Resumption.MAX_PAUSE_MICROS);
+      group.members.forEach(SimulatedMember::crashProcess);
+      group.runFor(9 * SECOND_MICROS);
+      List.of(first, second).forEach(SimulatedMember::startProcess);
+    }
+    group.network.healLinks();
+    group.verifyConvergence();
+  }
+
+  @Test
+  void waitsAfterShortFullStopBeforeVersion6() {
+    group.isVersion6Active = false;
+    third.crashProcess();
+    List.of(first, second).forEach(SimulatedMember::restartProcess);
+    requireWaiting(group, List.of(first, second), "skyway cluster attest");
+    group.isVersion6Active = true;
+    group.verifyConvergence();
+  }
+
+  /** Two wall clocks cannot show which of them is wrong, but the restart record can. */
+  @Test
+  void keepsServiceTimeThroughFullStopBesideWrongClock() {
+    second.clockErrorMicros = 86_400 * SECOND_MICROS;
+    group.runFor(SECOND_MICROS);
+    third.crashProcess();
+    List.of(first, second).forEach(SimulatedMember::restartProcess);
+    group.verifyConvergence();
+    assertThat(second.replicator.getServiceMicros())
+        .isCloseTo(group.getWallMicros(), within(SECOND_MICROS));
   }
 
   @Test
@@ -157,8 +250,10 @@ class ResumptionTest {
     requireWaiting(group, List.of(first), "missing: m2");
   }
 
-  @Test
-  void waitsIfItHadHeardMemberThatVoterStillFindsAbsent() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitsOnlyBeforeVersion6IfItHadHeardMemberThatVoterStillFindsAbsent(boolean isVersion6) {
+    group.isVersion6Active = isVersion6;
     group.network.isolateMember(2, true, true);
     group.runFor(ABSENCE_MICROS);
     group.network.healLinks();
@@ -169,7 +264,11 @@ class ResumptionTest {
     group.runFor(SECOND_MICROS);
     group.network.healLinks();
     first.startProcess();
-    requireWaiting(group, List.of(first), "missing: m2");
+    if (isVersion6) {
+      group.verifyConvergence();
+    } else {
+      requireWaiting(group, List.of(first), "missing: m2");
+    }
   }
 
   @Test

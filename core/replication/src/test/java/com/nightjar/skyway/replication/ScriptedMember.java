@@ -168,6 +168,7 @@ final class ScriptedMember implements ReplicationEnvironment, ReplicationListene
             isVoting,
             false,
             false,
+            false,
             0,
             0,
             incarnations[0],
@@ -234,6 +235,11 @@ final class ScriptedMember implements ReplicationEnvironment, ReplicationListene
   /** Every restart of this member is a reboot. */
   @Override
   public void storeRestartRecord(RestartRecord record) {}
+
+  @Override
+  public boolean isVersion6Active() {
+    return true;
+  }
 
   @Override
   public Long onEntrySeen(int entryStream, long position, byte[] payload) {

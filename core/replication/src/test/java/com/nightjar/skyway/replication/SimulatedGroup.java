@@ -30,6 +30,7 @@ final class SimulatedGroup {
   long appendIntervalMicros;
 
   int payloadBytes = 16;
+  boolean isVersion6Active = true;
 
   /** A frame waits for the next poll, as in the server. Otherwise it is handled on arrival. */
   boolean readsFramesAtPolls;

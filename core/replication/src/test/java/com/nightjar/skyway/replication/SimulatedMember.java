@@ -131,6 +131,11 @@ final class SimulatedMember implements ReplicationEnvironment {
     scheduleTask(durationMicros, () -> {});
   }
 
+  void endPause() {
+    pausedUntilMicros = 0;
+    runTask(() -> {});
+  }
+
   /** Appends an entry at the steered clock plus {@code leadMicros}, or as low as allowed. */
   SimulatedEntry appendEntry(long leadMicros, int payloadBytes) {
     long lowestMicros = Positions.getMicros(replicator.getLowestAppendPosition()) + 1;
@@ -182,6 +187,11 @@ final class SimulatedMember implements ReplicationEnvironment {
   @Override
   public long getMonotonicMicros() {
     return group.getNowMicros() - 1_000_000_000L * index + monotonicErrorMicros;
+  }
+
+  @Override
+  public boolean isVersion6Active() {
+    return group.isVersion6Active;
   }
 
   @Override

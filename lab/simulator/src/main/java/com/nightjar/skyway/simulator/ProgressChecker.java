@@ -7,7 +7,9 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -184,12 +186,10 @@ final class ProgressChecker {
         nodes.stream().filter(node -> !node.hasDamagedDisk()).toList();
     List<SimulatedNode> missingNodes =
         group.stream().filter(node -> !nodes.contains(node)).toList();
-    if (voterCount == 0
-        || intactNodes.stream()
-                .filter(node -> !exemptions.mayNeedAttestation(node, missingNodes))
-                .count()
-            <= group.size() / 2) {
+    Optional<RecoveryExemptions.Reason> reason = exemptions.findReason(nodes, missingNodes);
+    if (reason.isPresent()) {
       counters.merge("attested_groups", 1L, Long::sum);
+      counters.put("runs_attested_for_" + reason.get().name().toLowerCase(Locale.ROOT), 1L);
       missingNodes.forEach(SimulatedNode::crashNode);
       if (voterCount == 0) {
         // An attested majority waits if one of its clocks is wrong.

@@ -1,28 +1,61 @@
 package com.nightjar.skyway.simulator;
 
+import com.nightjar.skyway.model.ClusterVersion;
+import com.nightjar.skyway.replication.RecoveryStatus;
+import com.nightjar.skyway.replication.ReplicationStatus;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
-/** Tracks the nodes to which the known issue majority-waits-for-attestation applies. */
+/** Decides from the true history of a majority whether majority-waits-for-attestation applies. */
 final class RecoveryExemptions {
   private static final long POLL_INTERVAL_MICROS = 20_000;
 
-  /** After this much silence a member is absent, and no longer delays a resumption. */
+  /** Before cluster version 6, a resumption waits until each missing member was silent so long. */
   private static final long ABSENCE_TIMEOUT_MICROS = 30_000_000;
 
-  private record LastVote(SimulatedProcess process, int rebootCount, long timeMicros) {}
+  /** The 10 s that end a member's continuity, less the intervals of heartbeats and reports. */
+  private static final long INTERRUPTION_MICROS = 9_700_000;
+
+  /** Why at most f nodes of a majority can prove that they have forgotten nothing. */
+  enum Reason {
+    REBOOT_OR_NEW_DISK,
+    SUSPENSION,
+    INTERRUPTION_WITHOUT_VOTER,
+    VERSION_5
+  }
+
+  private record LastVote(
+      SimulatedProcess process, int rebootCount, long incarnation, long timeMicros) {}
+
+  private static final class NodeHistory {
+    @Nullable LastVote vote;
+    @Nullable ReplicationStatus status;
+
+    /** The monotonic time at which {@link #status} was new. */
+    long reportedAtMicros;
+
+    /** The node was stopped or paused for {@link #INTERRUPTION_MICROS} since {@link #vote}. */
+    boolean wasInterrupted;
+
+    /** The last time at which the node exchanged frames with a majority, or else was created. */
+    long connectedAtMicros;
+
+    /** The highest suspension of the node that the known issue covers. */
+    long suspendedIncarnation;
+
+    NodeHistory(long nowMicros) {
+      connectedAtMicros = nowMicros;
+    }
+  }
 
   private final SimulatedCluster cluster;
   private final Set<SimulatedNode> terminatedNodes;
-  private final Map<SimulatedNode, LastVote> lastVoteByNode = new HashMap<>();
-
-  /** The last time at which each node exchanged frames with a majority, or else was created. */
-  private final Map<SimulatedNode, Long> connectedAtMicrosByNode = new HashMap<>();
-
-  private final Set<SimulatedNode> suspendedNodes = new HashSet<>();
+  private final Map<SimulatedNode, NodeHistory> historyByNode = new HashMap<>();
 
   /** {@code terminatedNodes} is a live view of the nodes that have had a SIGTERM. */
   RecoveryExemptions(SimulatedCluster cluster, Set<SimulatedNode> terminatedNodes) {
@@ -31,58 +64,117 @@ final class RecoveryExemptions {
     pollNodes();
   }
 
-  /**
-   * Returns whether {@code node} has never voted, or not since a suspension, a reboot, or a crash
-   * before each of {@code missingNodes} had been silent for {@link #ABSENCE_TIMEOUT_MICROS}.
-   */
-  boolean mayNeedAttestation(SimulatedNode node, List<SimulatedNode> missingNodes) {
-    LastVote vote = lastVoteByNode.get(node);
-    if (vote == null
-        || suspendedNodes.contains(node)
-        || vote.rebootCount() != node.getMachine().getRebootCount()) {
-      return true;
+  /** Returns why {@code nodes}, of which at most f vote, may wait for {@code missingNodes}. */
+  Optional<Reason> findReason(List<SimulatedNode> nodes, List<SimulatedNode> missingNodes) {
+    int memberCount = nodes.size() + missingNodes.size();
+    int faultLimit = (memberCount - 1) / 2;
+    List<SimulatedNode> currentNodes = selectNodes(nodes, this::hasVotedInThisBoot);
+    List<SimulatedNode> resumedNodes = selectNodes(currentNodes, node -> !isSuspended(node));
+    boolean hasVoter = nodes.stream().anyMatch(SimulatedNode::isVoting);
+    if (currentNodes.size() <= faultLimit) {
+      return Optional.of(Reason.REBOOT_OR_NEW_DISK);
     }
-    return !vote.process().equals(node.getProcess())
+    if (resumedNodes.size() <= faultLimit) {
+      return Optional.of(Reason.SUSPENSION);
+    }
+    if (cluster.getVersion().compareTo(ClusterVersion.V6) < 0) {
+      int count = selectNodes(resumedNodes, node -> !hasCrashedEarly(node, missingNodes)).size();
+      return Optional.of(Reason.VERSION_5).filter(_ -> !hasVoter || count <= memberCount / 2);
+    }
+    boolean canResume =
+        hasVoter
+            || selectNodes(resumedNodes, node -> !getHistory(node).wasInterrupted).size()
+                > faultLimit
+            || selectNodes(resumedNodes, this::hasVotedInThisProcess).size() > memberCount / 2;
+    return Optional.of(Reason.INTERRUPTION_WITHOUT_VOTER).filter(_ -> !canResume);
+  }
+
+  /** Returns whether the known issue covers a suspension of the last vote of {@code node}. */
+  boolean isSuspended(SimulatedNode node) {
+    NodeHistory history = getHistory(node);
+    return history.vote != null && history.suspendedIncarnation > history.vote.incarnation();
+  }
+
+  private boolean hasVotedInThisBoot(SimulatedNode node) {
+    return !node.hasDamagedDisk()
+        && getHistory(node).vote instanceof LastVote vote
+        && vote.rebootCount() == node.getMachine().getRebootCount();
+  }
+
+  private boolean hasVotedInThisProcess(SimulatedNode node) {
+    return getHistory(node).vote instanceof LastVote vote
+        && vote.process().equals(node.getProcess());
+  }
+
+  private boolean hasCrashedEarly(SimulatedNode node, List<SimulatedNode> missingNodes) {
+    return !hasVotedInThisProcess(node)
+        && getHistory(node).vote instanceof LastVote vote
         && missingNodes.stream()
-            .map(missingNode -> connectedAtMicrosByNode.getOrDefault(missingNode, 0L))
+            .map(missingNode -> getHistory(missingNode).connectedAtMicros)
             .anyMatch(micros -> vote.timeMicros() - micros < ABSENCE_TIMEOUT_MICROS);
   }
 
-  /** Returns whether a peer reports a suspension of {@code node} that the known issue covers. */
-  boolean isSuspended(SimulatedNode node) {
-    return suspendedNodes.contains(node);
+  private static List<SimulatedNode> selectNodes(
+      List<SimulatedNode> nodes, Predicate<SimulatedNode> filter) {
+    return nodes.stream().filter(filter).toList();
+  }
+
+  private NodeHistory getHistory(SimulatedNode node) {
+    return historyByNode.computeIfAbsent(
+        node, _ -> new NodeHistory(cluster.getLoop().getNowMicros()));
   }
 
   private void pollNodes() {
-    long nowMicros = cluster.getLoop().getNowMicros();
-    List<SimulatedNode> nodes = cluster.listAllNodes();
-    for (SimulatedNode node : nodes) {
-      connectedAtMicrosByNode.putIfAbsent(node, nowMicros);
-      if (node.getProcess() instanceof SimulatedProcess process && node.isVoting()) {
-        lastVoteByNode.put(
-            node, new LastVote(process, node.getMachine().getRebootCount(), nowMicros));
-        suspendedNodes.remove(node);
-        if (process.getReplicationStatus().hasMajority()) {
-          connectedAtMicrosByNode.put(node, nowMicros);
-        }
+    for (SimulatedNode node : cluster.listAllNodes()) {
+      NodeHistory history = getHistory(node);
+      history.wasInterrupted |=
+          cluster.getElapsedMicros() - history.reportedAtMicros >= INTERRUPTION_MICROS;
+      if (node.getProcess() instanceof SimulatedProcess process) {
+        recordStatus(node, process, history);
       }
     }
-    nodes.forEach(this::recordSuspensions);
     cluster.getLoop().scheduleTask(POLL_INTERVAL_MICROS, this::pollNodes);
   }
 
+  @SuppressWarnings("ReferenceEquality") // A stalled process publishes no new status.
+  private void recordStatus(SimulatedNode node, SimulatedProcess process, NodeHistory history) {
+    ReplicationStatus status = process.getReplicationStatus();
+    if (status == history.status) {
+      return;
+    }
+    long nowMicros = cluster.getLoop().getNowMicros();
+    history.status = status;
+    history.reportedAtMicros = cluster.getElapsedMicros();
+    if (status.isVoting()) {
+      history.vote =
+          new LastVote(
+              process,
+              node.getMachine().getRebootCount(),
+              status.recovery().incarnation(),
+              nowMicros);
+      history.wasInterrupted = false;
+    }
+    if (status.hasMajority()) {
+      history.connectedAtMicros = nowMicros;
+    }
+    recordSuspensions(node, status.recovery().knownIncarnations());
+  }
+
   /** A suspension for silence alone, without a refused connection or a SIGTERM, is not exempt. */
-  private void recordSuspensions(SimulatedNode observer) {
-    List<String> names = observer.getRecoveryStatus().suspendedMembers();
-    if (names.isEmpty()) {
+  private void recordSuspensions(SimulatedNode observer, List<Long> incarnations) {
+    if (incarnations.stream().noneMatch(RecoveryStatus::isSuspension)) {
       return;
     }
     List<SimulatedNode> group = cluster.listGroup(observer);
     boolean hasTerminatedMember = group.stream().anyMatch(terminatedNodes::contains);
-    group.stream()
-        .filter(node -> hasTerminatedMember || node.hasRefusedConnection())
-        .filter(node ->
-            names.contains(node.getGeneration().getTopology().nodes().get(node.getIndex()).name()))
-        .forEach(suspendedNodes::add);
+    for (int member = 0; member < group.size(); member++) {
+      SimulatedNode node = group.get(member);
+      if (RecoveryStatus.isSuspension(incarnations.get(member))
+          && (hasTerminatedMember || node.hasRefusedConnection())) {
+        NodeHistory history = getHistory(node);
+        history.suspendedIncarnation =
+            Math.max(history.suspendedIncarnation, incarnations.get(member));
+      }
+    }
   }
 }

@@ -19,6 +19,7 @@ final class SimulatedMachine {
 
   private @Nullable GenerationRouter router;
   private int rebootCount;
+  private long monotonicOffsetMicros = -1;
   private long clockErrorMicros;
   private long largeClockErrorMicros;
 
@@ -53,6 +54,14 @@ final class SimulatedMachine {
 
   int getRebootCount() {
     return rebootCount;
+  }
+
+  /** Returns the offset of this boot's monotonic clock, which the first call after a boot sets. */
+  long initializeMonotonicOffset(long offsetMicros) {
+    if (monotonicOffsetMicros < 0) {
+      monotonicOffsetMicros = offsetMicros;
+    }
+    return monotonicOffsetMicros;
   }
 
   long getClockErrorMicros() {
@@ -101,6 +110,7 @@ final class SimulatedMachine {
     if (router == null && !nodes.isEmpty()) {
       if (hasRebooted.getAsBoolean()) {
         rebootCount++;
+        monotonicOffsetMicros = -1;
         nodes.forEach(node -> node.setRestartRecord(RestartRecord.NONE));
       }
       router = new GenerationRouter(nodes.getFirst().startReplica());

@@ -55,7 +55,7 @@ final class SimulatedProcess implements SequencerEnvironment {
     this.cluster = cluster;
     disk = node.getDisk();
     random = cluster.getRandom();
-    monotonicOffsetMicros = random.nextLong(1L << 40);
+    monotonicOffsetMicros = node.getMachine().initializeMonotonicOffset(random.nextLong(1L << 40));
     PlantedBug bug = cluster.getConfig().bug();
     boolean hasBug =
         bug != PlantedBug.NONE && (bug != PlantedBug.CORRUPT_VERDICT || config.nodeIndex() == 0);

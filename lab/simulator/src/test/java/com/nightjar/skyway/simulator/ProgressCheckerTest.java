@@ -3,6 +3,7 @@ package com.nightjar.skyway.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.nightjar.skyway.model.ClusterVersion;
 import com.nightjar.skyway.replication.RestartRecord;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -17,8 +18,9 @@ final class ProgressCheckerTest {
 
   @ParameterizedTest
   @CsvSource({"35, 0, 0", "35, 100, 1", "10, 0, 1"})
-  void attestsOnlyAfterRebootOrEarlyCrash(
+  void attestsOnlyAfterRebootOrEarlyCrashBeforeVersion6(
       int silenceSeconds, int rebootPercent, long expectedAttestationCount) {
+    script.cluster.setVersion(ClusterVersion.V5);
     crashMajority(silenceSeconds, rebootPercent);
     checker.requireMajorityProgress();
 
@@ -26,9 +28,50 @@ final class ProgressCheckerTest {
         .isEqualTo(expectedAttestationCount);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 0, 0", "100, 0, 1", "0, 9, 0", "0, 11, 1"})
+  void attestsOnlyAfterRebootOrLongFullStop(
+      int rebootPercent, int fullStopSeconds, long expectedAttestationCount) {
+    crashMajority(1, rebootPercent);
+    if (fullStopSeconds > 0) {
+      script.getNode(0, 0).crashNode();
+      script.loop.runFor(fullStopSeconds * ScriptedCluster.SECOND_MICROS);
+    }
+    checker.requireMajorityProgress();
+
+    assertThat(checker.getCounters().getOrDefault("attested_groups", 0L))
+        .isEqualTo(expectedAttestationCount);
+  }
+
+  /** The peer can report the node's next incarnation before the node reports that it waits. */
   @Test
-  void findsMajorityThatWaitsAfterLateCrashWithoutReboot() {
-    crashMajority(35, 0);
+  void attestsSuspendedNodeWhenRepairCoincidesWithItsNotice() {
+    for (long delayMicros = 0; delayMicros < 200_000; delayMicros += 10_000) {
+      ScriptedCluster fresh = new ScriptedCluster(3, 1);
+      ProbePlans freshProbes = new ProbePlans(fresh.cluster, fresh.simulator.getHistory());
+      ProgressChecker freshChecker = new ProgressChecker(fresh.simulator, freshProbes, Map.of());
+      fresh.cluster.getNetwork().setFilter((sender, receiver, _) -> sender == 1 || receiver == 1);
+      fresh.loop.runFor(ScriptedCluster.SECOND_MICROS);
+      fresh.cluster.getNodes().forEach(node -> node.reportRefusedConnection(1));
+      fresh.loop.runFor(2 * ScriptedCluster.SECOND_MICROS);
+      fresh.getNode(0, 2).crashNode();
+      fresh.cluster.getNetwork().setFilter((_, _, _) -> false);
+      fresh.loop.runFor(delayMicros);
+      fresh.getNode(0, 1).getProcess().listThreads().forEach(thread -> thread.stallFor(300_000));
+      fresh.loop.runFor(250_000);
+      freshChecker.requireMajorityProgress(fresh.cluster.getNodes().subList(0, 2));
+
+      assertThat(freshChecker.getCounters()).containsEntry("attested_groups", 1L);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "35, false", "1, true"})
+  void findsMajorityThatWaitsAfterCrashWithoutReboot(int silenceSeconds, boolean isFullStop) {
+    crashMajority(silenceSeconds, 0);
+    if (isFullStop) {
+      script.getNode(0, 0).crashNode();
+    }
     script.cluster.getNodes().forEach(node -> node.setRestartRecord(RestartRecord.NONE));
 
     assertThatThrownBy(checker::requireMajorityProgress).hasMessageStartingWith("NO_PROGRESS");

@@ -24,7 +24,9 @@ public final class NodeRuntime {
   /** Slow disks extend it. See {@link #waitForHandover}. */
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(2);
 
-  /** How long after the start of a shutdown a handover ends, so that the files close within 28 s. */
+  /**
+   * How long after the start of a shutdown a handover ends, so that the files close within 28 s.
+   */
   private static final Duration HANDOVER_DEADLINE = Duration.ofSeconds(22);
 
   /** Longer than the age of a published status. */

@@ -28,9 +28,12 @@ final class RestartRecordFile implements Closeable {
   private static final long MAX_BOOT_TIME_ERROR_MILLIS = 2_000;
   private static final Duration DELETION_CHECK_INTERVAL = Duration.ofMillis(100);
 
+  /** The record of release 0.4.0 ends before the heartbeat. */
+  private static final int MIN_RECORD_BYTES = 4 * Long.BYTES + Integer.BYTES;
+
   private final @Nullable Path path;
   private final LongSupplier bootTimeMillis;
-  private final ByteBuffer buffer = ByteBuffer.allocateDirect(4 * Long.BYTES + Integer.BYTES);
+  private final ByteBuffer buffer = ByteBuffer.allocateDirect(MIN_RECORD_BYTES + 2 * Long.BYTES);
 
   private @Nullable FileChannel channel;
   private long deletionCheckNanos = System.nanoTime();
@@ -98,12 +101,19 @@ final class RestartRecordFile implements Closeable {
    * when a machine is reverted to a snapshot of its memory and its wall clock is corrected.
    */
   RestartRecord readRecord() throws IOException {
-    if (channel == null || channel.read(buffer.clear(), 0) != buffer.capacity()) {
+    if (channel == null || channel.read(buffer.clear(), 0) < MIN_RECORD_BYTES) {
       return RestartRecord.NONE;
     }
     long errorMillis = Math.abs(buffer.flip().getLong() - bootTimeMillis.getAsLong());
     return errorMillis <= MAX_BOOT_TIME_ERROR_MILLIS
-        ? new RestartRecord(buffer.getLong(), buffer.getLong(), buffer.getLong(), buffer.getInt())
+        ? new RestartRecord(
+            buffer.getLong(),
+            buffer.getLong(),
+            buffer.getLong(),
+            buffer.getInt(),
+            buffer.limit() == buffer.capacity()
+                ? new RestartRecord.Heartbeat(buffer.getLong(), buffer.getLong())
+                : RestartRecord.Heartbeat.NONE)
         : RestartRecord.NONE;
   }
 
@@ -134,6 +144,7 @@ final class RestartRecordFile implements Closeable {
     buffer.clear().putLong(bootTimeMillis.getAsLong()).putLong(record.incarnation());
     buffer.putLong(record.syncedIncarnation()).putLong(record.syncedSequence());
     buffer.putInt(record.absentMask());
+    buffer.putLong(record.heartbeat().machineMicros()).putLong(record.heartbeat().serviceMicros());
     channel.write(buffer.flip(), 0);
   }
 

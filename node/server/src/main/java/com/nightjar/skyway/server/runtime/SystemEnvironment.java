@@ -29,7 +29,6 @@ final class SystemEnvironment implements SequencerEnvironment {
   private final RestartRecordFile restartFile;
   private final Queue<SequencerMessage> sequencerQueue = new MpscUnboundedArrayQueue<>(1024);
   private final List<WorkerInbox> workerInboxes;
-  private final long startNanos = System.nanoTime();
   private @Nullable WriteAheadLog log;
   private volatile @Nullable ReplicaService predecessor;
   private volatile RemotePredecessor remotePredecessor = RemotePredecessor.NONE;
@@ -106,7 +105,7 @@ final class SystemEnvironment implements SequencerEnvironment {
 
   @Override
   public long getMonotonicMicros() {
-    return (System.nanoTime() - startNanos) / 1_000;
+    return System.nanoTime() / 1_000;
   }
 
   @Override

@@ -9,13 +9,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 final class RestartRecordFileTest {
-  private static final RestartRecord RECORD = new RestartRecord(3, 2, 1, 7);
+  private static final RestartRecord RECORD =
+      new RestartRecord(3, 2, 1, 7, new RestartRecord.Heartbeat(8, 9));
 
   private Path root;
   private Path directory;
@@ -45,6 +47,13 @@ final class RestartRecordFileTest {
   }
 
   @Test
+  void readsRecordOfEarlierReleaseWithoutHeartbeat() throws IOException {
+    Path file = directory.resolve("node");
+    Files.write(file, Arrays.copyOf(Files.readAllBytes(file), 36));
+    assertThat(readRecord()).isEqualTo(new RestartRecord(3, 2, 1, 7, RestartRecord.Heartbeat.NONE));
+  }
+
+  @Test
   void ignoresDirectoryThatOtherUsersCanWrite() throws IOException {
     Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxrwxrwx"));
     assertThat(readRecord()).isEqualTo(RestartRecord.NONE);
@@ -61,7 +70,7 @@ final class RestartRecordFileTest {
     try (RestartRecordFile owner = openFile();
         RestartRecordFile duplicate = openFile()) {
       assertThat(duplicate.readRecord()).isEqualTo(RestartRecord.NONE);
-      duplicate.writeRecord(new RestartRecord(6, 5, 4, 0));
+      duplicate.writeRecord(new RestartRecord(6, 5, 4, 0, RestartRecord.Heartbeat.NONE));
       assertThat(owner.readRecord()).isEqualTo(RECORD);
     }
   }

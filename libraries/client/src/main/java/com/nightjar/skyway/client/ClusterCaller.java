@@ -13,9 +13,7 @@ import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Steering;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.model.Zones;
-import java.net.URI;
 import java.net.http.HttpResponse;
-import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -53,14 +51,14 @@ final class ClusterCaller {
         consistency == Consistency.DEFAULT ? null : consistency.name().toLowerCase(Locale.ROOT));
   }
 
-  <T> T sendRead(List<URI> endpoints, String target, byte @Nullable [] body, Class<T> type) {
-    return sendWithSession(endpoints, target, body, null, type, sender.createDeadlineNanos());
+  <T> T sendRead(Destination destination, String target, byte @Nullable [] body, Class<T> type) {
+    return sendWithSession(destination, target, body, null, type, sender.createDeadlineNanos());
   }
 
   /** Sends a GET without the session, and fails as soon as no endpoint can answer it. */
   <T> T sendSingleRoundRead(String target, Class<T> type) {
     return sendRequest(
-        layout.listDefaultEndpoints(),
+        layout.findDefaultDestination(),
         new ApiRequest(target, null, () -> "", null, /* isSingleRound= */ true),
         type,
         sender.createDeadlineNanos());
@@ -70,14 +68,14 @@ final class ClusterCaller {
   <T> T sendWrite(
       PlanId id, String target, byte[] body, WriteState write, Class<T> type, long deadlineNanos) {
     return sendWithSession(
-        listHomeEndpoints(id), createWriteTarget(target), body, write, type, deadlineNanos);
+        findHomeDestination(id), createWriteTarget(target), body, write, type, deadlineNanos);
   }
 
   /** Sends to the node of {@code id}, or to one that it names while it is busy. */
   SubmitAnswer sendSteeredWrite(
       PlanId id, String target, byte[] body, WriteState write, long deadlineNanos) {
     return sendWithSession(
-        steerEndpoints(listHomeEndpoints(id)),
+        steerDestination(findHomeDestination(id)),
         createWriteTarget(target),
         body,
         write,
@@ -92,7 +90,7 @@ final class ClusterCaller {
   PlanAnswer readPlan(PlanId id, Consistency defaultConsistency, long deadlineNanos) {
     String target = createReadTarget("/v1/plans/" + id, defaultConsistency);
     PlanAnswer answer =
-        sendWithSession(listHomeEndpoints(id), target, null, null, PlanAnswer.class, deadlineNanos);
+        sendWithSession(findHomeDestination(id), target, null, null, PlanAnswer.class, deadlineNanos);
     session.observePosition(Objects.requireNonNullElse(answer.position(), ""), layout);
     return answer;
   }
@@ -103,24 +101,24 @@ final class ClusterCaller {
 
   <T> T sendPlanRead(Plan plan, String target, Class<T> type) {
     return sendRead(
-        listHomeEndpoints(computePlanId(plan)), target, PlanWriter.DEFAULT.formatPlan(plan), type);
+        findHomeDestination(computePlanId(plan)), target, PlanWriter.DEFAULT.formatPlan(plan), type);
   }
 
-  List<URI> listHomeEndpoints(PlanId id) {
-    return layout.listZoneEndpoints(id.getHomeZone());
+  Destination findHomeDestination(PlanId id) {
+    return layout.findZoneDestination(id.getHomeZone());
   }
 
-  List<URI> listAreaEndpoints(CellSet cells, Window window) {
+  Destination findAreaDestination(CellSet cells, Window window) {
     PlanValidator.validateArea(cells, window, layout.getView().airspace());
-    return steerEndpoints(layout.listZoneEndpoints(Zones.getCellZone(cells.getCell(0))));
+    return steerDestination(layout.findZoneDestination(Zones.getCellZone(cells.getCell(0))));
   }
 
-  private List<URI> steerEndpoints(List<URI> endpoints) {
-    return layout.getView().router().steerEndpoints(endpoints, System.nanoTime() / 1000);
+  private Destination steerDestination(Destination destination) {
+    return layout.getView().router().steerDestination(destination, System.nanoTime() / 1000);
   }
 
   private <T> T sendWithSession(
-      List<URI> endpoints,
+      Destination destination,
       String target,
       byte @Nullable [] body,
       @Nullable WriteState write,
@@ -129,18 +127,18 @@ final class ClusterCaller {
     // The check's failure would report a plan that may be saved as refused.
     if (write == null || !write.isPossiblySaved()) {
       session.promoteAdoptedToken(
-          () -> sender.checkSession(endpoints, session::getRequestToken, deadlineNanos));
+          () -> sender.checkSession(destination, session::getRequestToken, deadlineNanos));
     }
     return sendRequest(
-        endpoints,
+        destination,
         new ApiRequest(target, body, session::getRequestToken, write),
         type,
         deadlineNanos);
   }
 
   private <T> T sendRequest(
-      List<URI> endpoints, ApiRequest request, Class<T> type, long deadlineNanos) {
-    HttpResponse<byte[]> response = sender.sendRequest(endpoints, request, deadlineNanos);
+      Destination destination, ApiRequest request, Class<T> type, long deadlineNanos) {
+    HttpResponse<byte[]> response = sender.sendRequest(destination, request, deadlineNanos);
     layout
         .getView()
         .router()

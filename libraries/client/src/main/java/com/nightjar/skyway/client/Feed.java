@@ -221,7 +221,7 @@ public final class Feed implements AutoCloseable {
     if (!isSessionChecked) {
       long deadlineNanos = sender.createDeadlineNanos();
       Runnable checkRequestToken =
-          () -> sender.checkSession(listEndpoints(), session::getRequestToken, deadlineNanos);
+          () -> sender.checkSession(Destination.of(listEndpoints()), session::getRequestToken, deadlineNanos);
       session.promoteAdoptedToken(checkRequestToken);
       if (!session.getRequestToken().isEmpty()) {
         checkRequestToken.run();
@@ -238,7 +238,7 @@ public final class Feed implements AutoCloseable {
     isSessionChecked = false;
     HttpResponse<InputStream> response =
         sender.openStream(
-            listEndpoints(),
+            Destination.of(listEndpoints()),
             new ApiRequest(
                 ApiRequest.createTarget("/v1/feed", "after", position, "consistency", consistency),
                 null));

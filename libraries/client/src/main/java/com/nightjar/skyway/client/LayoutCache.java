@@ -8,7 +8,6 @@ import com.nightjar.skyway.model.RequestException;
 import java.net.URI;
 import java.net.http.HttpResponse;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -29,7 +28,7 @@ final class LayoutCache {
   LayoutCache(ClientConfig config, RequestSender sender) {
     this.config = config;
     this.sender = sender;
-    view = readView(requestDocument(EndpointAddresses.listEndpoints(config), "/v1/cluster"));
+    view = readView(requestDocument(Destination.of(EndpointAddresses.listEndpoints(config)), "/v1/cluster"));
   }
 
   View getView() {
@@ -42,13 +41,13 @@ final class LayoutCache {
     return view;
   }
 
-  List<URI> listDefaultEndpoints() {
-    return getView().router().listDefaultEndpoints();
+  Destination findDefaultDestination() {
+    return getView().router().findDefaultDestination();
   }
 
-  List<URI> listZoneEndpoints(int zone) {
+  Destination findZoneDestination(int zone) {
     View current = getView();
-    return current.router().listEndpoints(current.cluster().shardMap().getShard(zone));
+    return current.router().findDestination(current.cluster().shardMap().getShard(zone));
   }
 
   /** Returns an airspace that has every corridor of {@code plan}, if the cluster has them. */
@@ -104,7 +103,7 @@ final class LayoutCache {
   }
 
   private HttpResponse<byte[]> requestCluster() {
-    return requestDocument(view.router().listAllEndpoints(), "/v1/cluster");
+    return requestDocument(Destination.of(view.router().listAllEndpoints()), "/v1/cluster");
   }
 
   private View readView(HttpResponse<byte[]> response) {
@@ -116,11 +115,11 @@ final class LayoutCache {
 
   private Airspace readAirspace(Router router, String target) {
     return RequestSender.parseResponse(
-        requestDocument(router.listDefaultEndpoints(), target).body(), Airspace.class);
+        requestDocument(router.findDefaultDestination(), target).body(), Airspace.class);
   }
 
-  private HttpResponse<byte[]> requestDocument(List<URI> endpoints, String path) {
-    return sender.sendRequest(endpoints, new ApiRequest(path, null));
+  private HttpResponse<byte[]> requestDocument(Destination destination, String path) {
+    return sender.sendRequest(destination, new ApiRequest(path, null));
   }
 
   private static ClusterAnswer parseCluster(HttpResponse<byte[]> response) {

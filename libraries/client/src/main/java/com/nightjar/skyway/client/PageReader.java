@@ -6,7 +6,6 @@ import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.ListingAnswer;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Window;
-import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -27,19 +26,19 @@ final class PageReader {
 
   List<ListedPlan> listAreaPlans(String target, CellSet cells, Window window) {
     return readPages(
-        caller.listAreaEndpoints(cells, window),
+        caller.findAreaDestination(cells, window),
         target,
         new AreaRequest(cells, window).formatArea(),
         Consistency.DEFAULT);
   }
 
   List<ListedPlan> readPages(
-      List<URI> endpoints, String target, byte @Nullable [] body, Consistency defaultConsistency) {
+      Destination destination, String target, byte @Nullable [] body, Consistency defaultConsistency) {
     return readAllPages(
         session::observePosition,
         after ->
             caller.sendRead(
-                endpoints,
+                destination,
                 caller.createReadTarget(
                     target, defaultConsistency, "after", after, "limit", PAGE_SIZE),
                 body,

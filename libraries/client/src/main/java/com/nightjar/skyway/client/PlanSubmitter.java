@@ -17,7 +17,10 @@ import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.PlanPriority;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -270,9 +273,8 @@ final class PlanSubmitter implements AutoCloseable {
   }
 
   private static boolean isUrgent(Plan plan) {
-    return plan.isEmergency()
-        || plan.options().amendment() != null
-        || !plan.constraints().isEmpty();
+    long nowNanos = Instant.EPOCH.until(Instant.now(), ChronoUnit.NANOS);
+    return PlanPriority.of(plan, nowNanos).isUrgent();
   }
 
   /** Releases the permit that the caller acquired. */

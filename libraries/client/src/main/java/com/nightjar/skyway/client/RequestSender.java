@@ -15,6 +15,8 @@ import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
@@ -47,9 +49,12 @@ final class RequestSender {
   /** A gateway gives these instead of forwarding. Its other errors say nothing about the plan. */
   private static final Set<Integer> GATEWAY_REFUSAL_STATUSES = Set.of(401, 403, 413, 429);
 
+  /** Each shard has its own, so that one shard's outage delays no retry at another. */
+  private record ShardLimits(RetryBudget retryBudget, FallbackLimiter fallbackLimiter) {}
+
   private final ClientConfig config;
   private final HttpTransport transport;
-  private final RetryBudget retryBudget;
+  private final Map<Integer, ShardLimits> limitsByShard = new ConcurrentHashMap<>();
   private final EndpointSelector selector;
   private volatile boolean hasReachedCluster;
 
@@ -59,20 +64,17 @@ final class RequestSender {
     this.config = config;
     this.transport = transport;
     selector = new EndpointSelector(transport::probeHealth, System::nanoTime);
-    // Every request in flight can leave a failed node at once.
-    retryBudget =
-        new RetryBudget(Math.max(MIN_RETRY_BURST, config.maxInFlightCount()), System::nanoTime);
   }
 
   /** Returns a 2xx response, or raises {@link RequestException}. */
-  HttpResponse<byte[]> sendRequest(List<URI> endpoints, ApiRequest request) {
-    return sendRequest(endpoints, request, createDeadlineNanos());
+  HttpResponse<byte[]> sendRequest(Destination destination, ApiRequest request) {
+    return sendRequest(destination, request, createDeadlineNanos());
   }
 
-  HttpResponse<byte[]> sendRequest(List<URI> endpoints, ApiRequest request, long deadlineNanos) {
-    return new Exchange<>(
+  HttpResponse<byte[]> sendRequest(Destination destination, ApiRequest request, long deadlineNanos) {
+    return new Exchange<>(destination,
             request, HttpResponse.BodyHandlers.ofByteArray(), body -> body, deadlineNanos)
-        .sendUntilAnswered(endpoints);
+        .sendUntilAnswered();
   }
 
   /** Returns the {@link System#nanoTime} at which a call that starts now times out. */
@@ -81,26 +83,26 @@ final class RequestSender {
   }
 
   /** Returns a 2xx response whose body the caller reads and closes. */
-  HttpResponse<InputStream> openStream(List<URI> endpoints, ApiRequest request) {
+  HttpResponse<InputStream> openStream(Destination destination, ApiRequest request) {
     HttpResponse.BodyHandler<InputStream> handler =
         info ->
             isSuccess(info.statusCode())
                 ? HttpResponse.BodySubscribers.ofInputStream()
                 : HttpResponse.BodySubscribers.mapping(
                     HttpResponse.BodySubscribers.ofByteArray(), ByteArrayInputStream::new);
-    return new Exchange<>(
+    return new Exchange<>(destination,
             request,
             handler,
             body -> ((ByteArrayInputStream) body).readAllBytes(),
             createDeadlineNanos())
-        .sendUntilAnswered(endpoints);
+        .sendUntilAnswered();
   }
 
   /** Fails if a restore has lost {@code sessionToken}. It waits for no shard. */
-  void checkSession(List<URI> endpoints, Supplier<String> sessionToken, long deadlineNanos) {
+  void checkSession(Destination destination, Supplier<String> sessionToken, long deadlineNanos) {
     var _ =
         sendRequest(
-            endpoints, new ApiRequest("/v1/cluster", null, sessionToken, null), deadlineNanos);
+            destination, new ApiRequest("/v1/cluster", null, sessionToken, null), deadlineNanos);
   }
 
   void reportFailure(URI endpoint) {
@@ -180,8 +182,17 @@ final class RequestSender {
     return statusCode / 100 == 2;
   }
 
+  private ShardLimits createLimits() {
+    // Every request in flight can leave a failed node at once.
+    return new ShardLimits(
+        new RetryBudget(Math.max(MIN_RETRY_BURST, config.maxInFlightCount()), System::nanoTime),
+        new FallbackLimiter(System::nanoTime));
+  }
+
   /** The attempts of one request. */
   private final class Exchange<T> {
+    private final Destination destination;
+    private final ShardLimits limits;
     private final ApiRequest request;
     private final HttpResponse.BodyHandler<T> handler;
     private final Function<T, byte[]> errorBodyReader;
@@ -192,14 +203,17 @@ final class RequestSender {
     private final WriteState write;
     private int abandonedCount;
 
-    /** Whether the last attempt reached a node, so that the next one is a retry. */
+    /** Whether the last attempt reached a node, and its retry has not been charged yet. */
     private boolean hasReachedNode;
 
     Exchange(
+        Destination destination,
         ApiRequest request,
         HttpResponse.BodyHandler<T> handler,
         Function<T, byte[]> errorBodyReader,
         long deadlineNanos) {
+      this.destination = destination;
+      limits = limitsByShard.computeIfAbsent(destination.shard(), _ -> createLimits());
       this.deadlineNanos = deadlineNanos;
       this.request = request;
       write = Objects.requireNonNullElseGet(request.write(), () -> new WriteState(false));
@@ -207,27 +221,13 @@ final class RequestSender {
       this.errorBodyReader = errorBodyReader;
     }
 
-    HttpResponse<T> sendUntilAnswered(List<URI> endpoints) {
+    HttpResponse<T> sendUntilAnswered() {
+      List<URI> endpoints = destination.listAllEndpoints();
       try {
         while (true) {
           retryDelay = ROUND_DELAY;
-          List<URI> untried = new ArrayList<>(endpoints);
-          while (!untried.isEmpty()) {
-            awaitRetryBudget();
-            requireRemainingTime(Duration.ZERO);
-            URI endpoint = selector.startAttempt(endpoints.getFirst(), untried);
-            untried.remove(endpoint);
-            try {
-              if (sendAttempt(endpoint, untried) instanceof HttpResponse<T> response) {
-                return response;
-              }
-            } finally {
-              selector.finishAttempt(endpoint);
-            }
-            if (lastFailure.getCode() == ErrorCode.OVERLOADED) {
-              // Every replica applies every plan, so another region would not reduce the load.
-              break;
-            }
+          if (sendRound(endpoints) instanceof HttpResponse<T> response) {
+            return response;
           }
           if (!hasReachedCluster
               || (request.isSingleRound() && lastFailure.getCode() == ErrorCode.UNAVAILABLE)) {
@@ -248,6 +248,41 @@ final class RequestSender {
       } catch (RuntimeException error) {
         throw write.resolveFailure(error);
       }
+    }
+
+    /** Tries each of {@code endpoints} once, and returns null if none has succeeded. */
+    private @Nullable HttpResponse<T> sendRound(List<URI> endpoints) throws InterruptedException {
+      List<URI> untried = new ArrayList<>(endpoints);
+      boolean mayUseFallbacks = request.isSingleRound();
+      while (!untried.isEmpty()) {
+        awaitRetryBudget();
+        requireRemainingTime(Duration.ZERO);
+        URI endpoint = selector.startAttempt(endpoints.getFirst(), untried);
+        untried.remove(endpoint);
+        try {
+          if (isFallback(endpoint) && !mayUseFallbacks) {
+            mayUseFallbacks = limits.fallbackLimiter().tryAcquireFallback();
+            if (!mayUseFallbacks) {
+              untried.removeIf(this::isFallback);
+              continue;
+            }
+          }
+          if (sendAttempt(endpoint, untried) instanceof HttpResponse<T> response) {
+            return response;
+          }
+        } finally {
+          selector.finishAttempt(endpoint);
+        }
+        if (lastFailure.getCode() == ErrorCode.OVERLOADED) {
+          // Every replica applies every plan, so another region would not reduce the load.
+          break;
+        }
+      }
+      return null;
+    }
+
+    private boolean isFallback(URI endpoint) {
+      return !destination.endpoints().contains(endpoint);
     }
 
     /** Returns null after a failure that another attempt may not have. */
@@ -290,7 +325,8 @@ final class RequestSender {
       hasReachedNode = true;
       if (isSuccess(response.statusCode())) {
         selector.recordResponse(endpoint, System.nanoTime() - startNanos);
-        retryBudget.recordResponse();
+        limits.retryBudget().recordResponse();
+        limits.fallbackLimiter().recordResponse(isFallback(endpoint));
         return response;
       }
       RequestException failure =
@@ -298,7 +334,12 @@ final class RequestSender {
               response.statusCode(), errorBodyReader.apply(response.body()), request.isWrite());
       switch (failure.getCode()) {
         case OVERLOADED -> {}
-        case UNAVAILABLE -> selector.recordFailure(endpoint, REFUSAL_SUSPICION);
+        case UNAVAILABLE -> {
+          // A node that has passed on the shard's failure still serves its own shard.
+          if (!isFallback(endpoint) || limits.fallbackLimiter().isServedByFallback()) {
+            selector.recordFailure(endpoint, REFUSAL_SUSPICION);
+          }
+        }
         case OUTCOME_UNKNOWN -> reportFailure(endpoint);
         case HISTORY_LOST -> {
           // After an unknown outcome the caller gets that instead, so its next call reports the
@@ -308,7 +349,10 @@ final class RequestSender {
           }
           throw failure;
         }
-        default -> throw failure;
+        default -> {
+          limits.fallbackLimiter().recordResponse(isFallback(endpoint));
+          throw failure;
+        }
       }
       if (request.isWrite() && failure.getCode() == ErrorCode.OUTCOME_UNKNOWN) {
         write.recordUnknownOutcome();
@@ -328,9 +372,10 @@ final class RequestSender {
     }
 
     private void awaitRetryBudget() throws InterruptedException {
-      while (hasReachedNode && !retryBudget.tryAcquireRetry()) {
+      while (hasReachedNode && !limits.retryBudget().tryAcquireRetry()) {
         awaitRetry(ROUND_DELAY);
       }
+      hasReachedNode = false;
     }
 
     private void awaitRetry(Duration delay) throws InterruptedException {

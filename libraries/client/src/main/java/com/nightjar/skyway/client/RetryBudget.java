@@ -3,7 +3,7 @@ package com.nightjar.skyway.client;
 import java.util.function.LongSupplier;
 
 /**
- * Limits the repeated attempts of all requests of one client, so that an overload is not
+ * Limits the repeated attempts of one client's requests to one shard, so that an overload is not
  * multiplied. It is thread-safe.
  */
 final class RetryBudget {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Lists the addresses that can serve a shard, in order of preference. */
 final class Router {
-  private final List<List<URI>> endpointsByShard = new ArrayList<>();
+  private final List<Destination> destinationByShard = new ArrayList<>();
   private final int defaultShard;
 
   /** Empty without discovery, because the topology's addresses may then be unreachable. */
@@ -48,28 +48,37 @@ final class Router {
         endpoints.add(endpointsByNode.get(topology.getNodeIndex(shard, region)));
       }
       // Any node takes any request, so the configured addresses serve every shard.
-      endpoints.add(origin);
-      endpoints.addAll(config.endpoints());
-
-      endpointsByShard.add(List.copyOf(endpoints));
+      List<URI> fallbacks =
+          Stream.concat(Stream.of(origin), config.endpoints().stream())
+              .distinct()
+              .filter(endpoint -> !endpoints.contains(endpoint))
+              .toList();
+      destinationByShard.add(
+          endpoints.isEmpty()
+              ? new Destination(shard, fallbacks, List.of())
+              : new Destination(shard, List.copyOf(endpoints), fallbacks));
     }
   }
 
-  List<URI> listEndpoints(int shard) {
-    return endpointsByShard.get(shard);
+  Destination findDestination(int shard) {
+    return destinationByShard.get(shard);
   }
 
-  /** Puts the node to which the first of {@code endpoints} steers a request before them. */
-  List<URI> steerEndpoints(List<URI> endpoints, long nowMicros) {
+  /** Puts the node to which the first endpoint steers a request before the others. */
+  Destination steerDestination(Destination destination, long nowMicros) {
+    List<URI> endpoints = destination.endpoints();
     if (!(nodeByEndpoint.get(endpoints.getFirst()) instanceof Integer homeNode)) {
-      return endpoints;
+      return destination;
     }
     int node = steering.selectNode(homeNode, nowMicros);
     return node == homeNode
-        ? endpoints
-        : Stream.concat(Stream.of(endpointsByNode.get(node)), endpoints.stream())
-            .distinct()
-            .toList();
+        ? destination
+        : new Destination(
+            destination.shard(),
+            Stream.concat(Stream.of(endpointsByNode.get(node)), endpoints.stream())
+                .distinct()
+                .toList(),
+            destination.fallbacks());
   }
 
   void recordSteering(URI endpoint, @Nullable String header, long nowMicros) {
@@ -80,14 +89,14 @@ final class Router {
 
   /** Returns every known address, the default ones first. */
   List<URI> listAllEndpoints() {
-    return Stream.concat(
-            listDefaultEndpoints().stream(), endpointsByShard.stream().flatMap(List::stream))
+    return Stream.concat(Stream.of(findDefaultDestination()), destinationByShard.stream())
+        .flatMap(destination -> destination.listAllEndpoints().stream())
         .distinct()
         .toList();
   }
 
   /** Returns the addresses for a request that concerns no particular shard. */
-  List<URI> listDefaultEndpoints() {
-    return listEndpoints(defaultShard);
+  Destination findDefaultDestination() {
+    return findDestination(defaultShard);
   }
 }

@@ -3,11 +3,9 @@ package com.nightjar.skyway.client;
 import com.nightjar.skyway.api.RecoveryAnswer;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.RequestException;
-import java.net.URI;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster's time, as an offset from this machine's clock. It is thread-safe. */
@@ -42,10 +40,10 @@ final class ServiceClock {
 
   /** A node that does not vote yet has only its own clock. */
   Instant requestTime(long deadlineNanos) {
-    List<URI> endpoints = layout.getView().router().listAllEndpoints();
+    Destination destination = Destination.of(layout.getView().router().listAllEndpoints());
     while (deadlineNanos - System.nanoTime() > 0) {
       HttpResponse<byte[]> response =
-          sender.sendRequest(endpoints, new ApiRequest("/v1/recovery", null), deadlineNanos);
+          sender.sendRequest(destination, new ApiRequest("/v1/recovery", null), deadlineNanos);
       RecoveryAnswer answer = RequestSender.parseResponse(response.body(), RecoveryAnswer.class);
       if (answer.voting()) {
         return answer.serviceTime();

@@ -169,7 +169,7 @@ public final class SkywayClient implements AutoCloseable {
   /** Returns the plans to cancel to reopen a closure, given any id from {@link #closeArea}. */
   public ClosureAnswer readClosure(PlanId id) {
     return caller.sendRead(
-        caller.listHomeEndpoints(id), "/v1/closures/" + id, null, ClosureAnswer.class);
+        caller.findHomeDestination(id), "/v1/closures/" + id, null, ClosureAnswer.class);
   }
 
   /**
@@ -237,7 +237,7 @@ public final class SkywayClient implements AutoCloseable {
   /** Converts coordinates to a plan for {@link #submitPlan}, and saves nothing. */
   public FlightAnswer convertFlight(FlightCoordinates flight) {
     return caller.sendRead(
-        layout.listDefaultEndpoints(),
+        layout.findDefaultDestination(),
         "/v1/flights/convert",
         ResponseJson.formatResponse(flight),
         FlightAnswer.class);
@@ -248,7 +248,7 @@ public final class SkywayClient implements AutoCloseable {
    */
   public ClearanceAnswer confirmClearance(PlanId flightId) {
     return caller.sendRead(
-        caller.listHomeEndpoints(flightId),
+        caller.findHomeDestination(flightId),
         "/v1/plans/" + flightId + "/clearance",
         null,
         ClearanceAnswer.class);
@@ -319,7 +319,7 @@ public final class SkywayClient implements AutoCloseable {
   /** Returns the plans with these labels, in position order. */
   public List<ListedPlan> findPlans(String operator, String reference) {
     return listings.readPages(
-        layout.listDefaultEndpoints(),
+        layout.findDefaultDestination(),
         ApiRequest.createTarget("/v1/plans", "operator", operator, "reference", reference),
         null,
         Consistency.LATEST);
@@ -328,7 +328,7 @@ public final class SkywayClient implements AutoCloseable {
   /** Like {@link #findPlans}, with the content of each plan. */
   public List<ListedPlan> findPlansWithContent(String operator, String reference) {
     return listings.readPages(
-        layout.listDefaultEndpoints(),
+        layout.findDefaultDestination(),
         createLabelTarget(operator, reference),
         null,
         Consistency.LATEST);
@@ -532,7 +532,7 @@ public final class SkywayClient implements AutoCloseable {
   /** Returns the active flights of {@code operator} that reserve a slot of {@code window}. */
   public List<ListedPlan> listActiveFlights(String operator, Window window) {
     return listings.readPages(
-        layout.listDefaultEndpoints(),
+        layout.findDefaultDestination(),
         ApiRequest.createTarget(
             "/v1/plans?active=true&include=plan",
             "operator",
@@ -548,12 +548,12 @@ public final class SkywayClient implements AutoCloseable {
   /** Returns the quarantined plans that have not been reviewed. */
   public List<ListedPlan> listQuarantineQueue() {
     return listings.readPages(
-        layout.listDefaultEndpoints(), "/v1/quarantine", null, Consistency.DEFAULT);
+        layout.findDefaultDestination(), "/v1/quarantine", null, Consistency.DEFAULT);
   }
 
   public OccupancyAnswer readOccupancy(CellSet cells, Window window) {
     return caller.sendRead(
-        caller.listAreaEndpoints(cells, window),
+        caller.findAreaDestination(cells, window),
         caller.createReadTarget("/v1/occupancy", Consistency.DEFAULT),
         new AreaRequest(cells, window).formatArea(),
         OccupancyAnswer.class);
@@ -582,7 +582,7 @@ public final class SkywayClient implements AutoCloseable {
 
   /** Sends a GET for any {@code target}, such as {@code /v1/plans/ID/explanation}. */
   public <T> T readJson(String target, Class<T> type) {
-    return caller.sendRead(layout.listDefaultEndpoints(), requireApiPath(target), null, type);
+    return caller.sendRead(layout.findDefaultDestination(), requireApiPath(target), null, type);
   }
 
   /** Reads {@code /v1/status} of one node, in one attempt. */

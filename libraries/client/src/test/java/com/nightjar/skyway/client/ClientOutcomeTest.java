@@ -27,6 +27,9 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.ToIntFunction;
@@ -262,6 +265,69 @@ class ClientOutcomeTest {
   }
 
   @Test
+  void sendsFewRequestsOfFailedShardToConfiguredNodeOfOtherShard() {
+    Plan flight = createFlightOfShard(1);
+    MockCluster.REGIONS.forEach(region -> cluster.stopNode(region + "-1"));
+    cluster.responder = (_, exchange) -> MockCluster.writeError(exchange, ErrorCode.UNAVAILABLE);
+    long startNanos = System.nanoTime();
+
+    IntStream.range(0, 20)
+        .mapToObj(index -> client.submitPlanAsync(flight.withReference("flight-" + index)))
+        .toList()
+        .forEach(answer -> assertThatThrownBy(answer::join));
+
+    assertThat((long) cluster.requests.size())
+        .isLessThanOrEqualTo(1 + Duration.ofNanos(System.nanoTime() - startNanos).toSeconds() / 5);
+  }
+
+  @Test
+  void sendsAllRequestsThroughConfiguredNodeIfOnlyThatReachesTheShard() {
+    Plan flight = createFlightOfShard(1);
+    MockCluster.REGIONS.forEach(region -> cluster.stopNode(region + "-1"));
+    cluster.responder = (_, exchange) -> writeResponse(exchange, PlanStatus.ADMITTED);
+
+    try (SkywayClient defaultClient = SkywayClient.connect(cluster.createConfig())) {
+      IntStream.range(0, 20)
+          .mapToObj(index -> defaultClient.submitPlanAsync(flight.withReference("flight-" + index)))
+          .toList()
+          .forEach(CompletableFuture::join);
+    }
+
+    assertThat(cluster.requests).extracting(MockCluster.Request::node).containsOnly("home-0");
+  }
+
+  /** With one budget, the other shard's retries would each wait among 200 for 10 a second. */
+  @Test
+  void retriesAtOnceWhileOtherShardHasUsedUpItsBudget() throws InterruptedException {
+    Plan failingFlight = createFlightOfShard(1);
+    Plan flight = createFlightOfShard(0);
+    Set<String> refusedBodies = ConcurrentHashMap.newKeySet();
+    AtomicBoolean hasOutageEnded = new AtomicBoolean();
+    cluster.responder =
+        (request, exchange) -> {
+          if (request.body().contains("failing") && hasOutageEnded.get()) {
+            MockCluster.writeError(exchange, ErrorCode.INVALID_REQUEST);
+          } else if (request.body().contains("failing") || refusedBodies.add(request.body())) {
+            MockCluster.writeError(exchange, ErrorCode.UNAVAILABLE);
+          } else {
+            writeResponse(exchange, PlanStatus.ADMITTED);
+          }
+        };
+    try (SkywayClient defaultClient = SkywayClient.connect(cluster.createConfig())) {
+      for (int index = 0; index < 200; index++) {
+        var _ = defaultClient.submitPlanAsync(failingFlight.withReference("failing-" + index));
+      }
+      while (cluster.requests.size() < 200 + 256) {
+        Thread.sleep(10);
+      }
+      for (int index = 0; index < 20; index++) {
+        defaultClient.submitPlan(flight.withReference("flight-" + index));
+      }
+      hasOutageEnded.set(true);
+    }
+  }
+
+  @Test
   void keepsNodeThatAnswersProbesWhenTimeoutEnds() {
     cluster.healthStatus = 200;
     cluster.responder =
@@ -479,6 +545,12 @@ class ClientOutcomeTest {
       command.submitPlan(FLIGHT);
       assertFailure(() -> dispatcher.submitPlan(FLIGHT), ErrorCode.HISTORY_LOST);
     }
+  }
+
+  private Plan createFlightOfShard(int shard) {
+    return cluster.shardMap.getShard(client.computePlanId(FLIGHT).getHomeZone()) == shard
+        ? FLIGHT
+        : createFlightOfOtherShard();
   }
 
   private Plan createFlightOfOtherShard() {

@@ -433,7 +433,8 @@ final class GroupReplicator implements Replicator {
               stream.stream == member.memberIndex
                   ? 0
                   : peers.getLink(stream.stream).delay.getMinRoundTripMicros(),
-              isPeerLive(stream.stream)));
+              isPeerLive(stream.stream),
+              peers.getLink(stream.stream).getOwnerState()));
     }
     return new ReplicationStatus(
         member.isVoting,

@@ -124,6 +124,15 @@ final class PeerLink {
     return report;
   }
 
+  ReplicationStatus.OwnerState getOwnerState() {
+    if (sequence < 0) {
+      return ReplicationStatus.OwnerState.UNKNOWN;
+    }
+    return report.isVoting()
+        ? ReplicationStatus.OwnerState.VOTING
+        : ReplicationStatus.OwnerState.RECOVERING;
+  }
+
   /** Returns the incarnations of the frame that carried {@link #getReport}. */
   long[] getIncarnations() {
     return incarnations;

@@ -78,5 +78,13 @@ public record ReplicationStatus(
       long watermarkLagMicros,
       long roundTripMicros,
       long minRoundTripMicros,
-      boolean isOwnerTimely) {}
+      boolean isOwnerTimely,
+      OwnerState ownerState) {}
+
+  /** What the latest frame of a stream's owner said, however old it is. */
+  public enum OwnerState {
+    UNKNOWN,
+    RECOVERING,
+    VOTING
+  }
 }

@@ -299,11 +299,11 @@ final class GenerationRuntime {
         .toList();
   }
 
-  boolean hasVotingMajority() {
-    return service.getStatus().replication().streams().stream()
-            .filter(ReplicationStatus.StreamStatus::isOwnerTimely)
-            .count()
-        > config.getRegionCount() / 2;
+  /** Reads the protocol's own report, which a busy partition does not delay. */
+  List<ReplicationStatus.OwnerState> listPeerStates() {
+    return replica.registry().getReport().replication().streams().stream()
+        .map(ReplicationStatus.StreamStatus::ownerState)
+        .toList();
   }
 
   /** Asks a peer to take this node's stream. */

@@ -32,8 +32,6 @@ public final class NodeRuntime {
   /** Longer than the age of a published status. */
   private static final Duration STATUS_POLL_INTERVAL = Duration.ofMillis(60);
 
-  private static final Duration CONTACT_TIMEOUT = Duration.ofSeconds(5);
-
   /** The longest time for which a node that is catching up keeps its API ports closed. */
   private static final Duration REJOIN_TIMEOUT = Duration.ofSeconds(20);
 
@@ -228,11 +226,13 @@ public final class NodeRuntime {
   /** Waits while the node is catching up with a majority that serves. */
   private void waitForRejoin() throws InterruptedIOException {
     try {
-      if (waitUntil(
-          () -> generations.getCurrent().hasVotingMajority() || failure.hasFailed(),
-          CONTACT_TIMEOUT)) {
-        waitUntil(() -> getStatus().isServing() || failure.hasFailed(), REJOIN_TIMEOUT);
-      }
+      RejoinMonitor rejoin = new RejoinMonitor();
+      waitUntil(
+          () ->
+              getStatus().isServing()
+                  || failure.hasFailed()
+                  || rejoin.isBlocked(generations.getCurrent().listPeerStates(), System.nanoTime()),
+          REJOIN_TIMEOUT);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while catching up");

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.replica.admission;
 
+import com.nightjar.skyway.replica.status.PartitionProgress;
 import java.util.Arrays;
 
 /**
@@ -7,7 +8,11 @@ import java.util.Arrays;
  * See journal/overload-control.md.
  */
 final class GroupDelay {
-  private static final long REPORT_TIMEOUT_MICROS = 200_000;
+  /**
+   * A node reports the end of its delay, so this matters only if it has failed. The threads that
+   * send and receive reports are those that an overload starves, so a late report is no relief.
+   */
+  private static final long REPORT_TIMEOUT_MICROS = PartitionProgress.MAX_LAG_MICROS;
 
   private final long[] delaysMicros;
   private final long[] expiryMicros;

@@ -23,7 +23,13 @@ final class GroupDelayTest {
   void forgetsNodesThatStopReporting() {
     reportDelays(600, 90, 90, 100, 200, 300);
     assertThat(reportDelays(100, 4)).isEqualTo(100);
-    assertThat(reportDelays(200, 4)).isZero();
+    assertThat(reportDelays(1_500, 4)).isZero();
+  }
+
+  @Test
+  void keepsDelayWhileStarvedNodesReportLate() {
+    reportDelays(600, 400, 400, 500, 600, 700);
+    assertThat(reportDelays(500, 400)).isEqualTo(500);
   }
 
   /** Returns the group's delay in milliseconds, after the first regions have reported theirs. */

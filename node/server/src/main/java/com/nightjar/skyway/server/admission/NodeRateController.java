@@ -33,6 +33,12 @@ final class NodeRateController {
   private static final double DERIVATIVE_GAIN = 3.5;
   private static final double MAX_LOG_STEP = 0.1;
 
+  /**
+   * The rate follows a delay that changes by at most this much in an interval. Starved threads and
+   * late reports make a long delay jump up and down, and clamped steps would cancel each other.
+   */
+  private static final double MAX_DELAY_STEP_SECONDS = MAX_LOG_STEP / DERIVATIVE_GAIN;
+
   private double rate = Rates.UNLIMITED;
   private double meanRate;
   private double slowMeanRate;
@@ -67,6 +73,11 @@ final class NodeRateController {
     slowMeanRate += SLOW_SMOOTHING_FACTOR * (startedRate - slowMeanRate);
     double delaySeconds = delayMicros / 1e6;
     if (rate != Rates.UNLIMITED) {
+      delaySeconds =
+          Math.clamp(
+              delaySeconds,
+              previousDelaySeconds - MAX_DELAY_STEP_SECONDS,
+              previousDelaySeconds + MAX_DELAY_STEP_SECONDS);
       steerRate(delaySeconds, utilization);
       detectOverload(usage, delaySeconds, isSurge);
     } else if (isSurge && delaySeconds > getTargetSeconds(meanRate)) {
@@ -101,7 +112,9 @@ final class NodeRateController {
   private void steerRate(double delaySeconds, double utilization) {
     double targetSeconds = getTargetSeconds(rate);
     double logStep =
-        PROPORTIONAL_GAIN * (targetSeconds - delaySeconds) * Usage.INTERVAL_SECONDS
+        Math.max(
+                -MAX_LOG_STEP,
+                PROPORTIONAL_GAIN * (targetSeconds - delaySeconds) * Usage.INTERVAL_SECONDS)
             + DERIVATIVE_GAIN * (previousDelaySeconds - delaySeconds);
     if (delaySeconds < targetSeconds / 4) {
       // A short queue does not show how far the rate is below the capacity.
@@ -109,7 +122,7 @@ final class NodeRateController {
     }
     rate =
         Math.clamp(
-            rate * Math.exp(Math.clamp(logStep, -MAX_LOG_STEP, MAX_LOG_STEP)),
+            rate * Math.exp(Math.min(logStep, MAX_LOG_STEP)),
             MIN_RATE,
             2 * (meanRate + MIN_RATE));
   }

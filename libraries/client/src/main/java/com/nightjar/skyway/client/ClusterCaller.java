@@ -90,7 +90,8 @@ final class ClusterCaller {
   PlanAnswer readPlan(PlanId id, Consistency defaultConsistency, long deadlineNanos) {
     String target = createReadTarget("/v1/plans/" + id, defaultConsistency);
     PlanAnswer answer =
-        sendWithSession(findHomeDestination(id), target, null, null, PlanAnswer.class, deadlineNanos);
+        sendWithSession(
+            findHomeDestination(id), target, null, null, PlanAnswer.class, deadlineNanos);
     session.observePosition(Objects.requireNonNullElse(answer.position(), ""), layout);
     return answer;
   }
@@ -101,7 +102,10 @@ final class ClusterCaller {
 
   <T> T sendPlanRead(Plan plan, String target, Class<T> type) {
     return sendRead(
-        findHomeDestination(computePlanId(plan)), target, PlanWriter.DEFAULT.formatPlan(plan), type);
+        findHomeDestination(computePlanId(plan)),
+        target,
+        PlanWriter.DEFAULT.formatPlan(plan),
+        type);
   }
 
   Destination findHomeDestination(PlanId id) {

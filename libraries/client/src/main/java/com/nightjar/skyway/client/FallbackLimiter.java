@@ -4,9 +4,9 @@ import java.time.Duration;
 import java.util.function.LongSupplier;
 
 /**
- * Keeps the requests of a failed shard from overloading the nodes at the configured addresses. Those
- * help only a client that cannot reach the shard's own nodes, and one request finds that out. It is
- * thread-safe.
+ * Keeps the requests of a failed shard from overloading the nodes at the configured addresses.
+ * Those help only a client that cannot reach the shard's own nodes, and one request finds that out.
+ * It is thread-safe.
  */
 final class FallbackLimiter {
   private static final long PROBE_INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();

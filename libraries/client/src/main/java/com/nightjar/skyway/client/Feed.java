@@ -221,7 +221,9 @@ public final class Feed implements AutoCloseable {
     if (!isSessionChecked) {
       long deadlineNanos = sender.createDeadlineNanos();
       Runnable checkRequestToken =
-          () -> sender.checkSession(Destination.of(listEndpoints()), session::getRequestToken, deadlineNanos);
+          () ->
+              sender.checkSession(
+                  Destination.of(listEndpoints()), session::getRequestToken, deadlineNanos);
       session.promoteAdoptedToken(checkRequestToken);
       if (!session.getRequestToken().isEmpty()) {
         checkRequestToken.run();

@@ -28,7 +28,10 @@ final class LayoutCache {
   LayoutCache(ClientConfig config, RequestSender sender) {
     this.config = config;
     this.sender = sender;
-    view = readView(requestDocument(Destination.of(EndpointAddresses.listEndpoints(config)), "/v1/cluster"));
+    view =
+        readView(
+            requestDocument(
+                Destination.of(EndpointAddresses.listEndpoints(config)), "/v1/cluster"));
   }
 
   View getView() {

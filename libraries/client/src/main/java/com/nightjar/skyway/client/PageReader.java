@@ -33,7 +33,10 @@ final class PageReader {
   }
 
   List<ListedPlan> readPages(
-      Destination destination, String target, byte @Nullable [] body, Consistency defaultConsistency) {
+      Destination destination,
+      String target,
+      byte @Nullable [] body,
+      Consistency defaultConsistency) {
     return readAllPages(
         session::observePosition,
         after ->

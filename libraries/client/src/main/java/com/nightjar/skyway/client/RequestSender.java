@@ -16,9 +16,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -71,9 +71,14 @@ final class RequestSender {
     return sendRequest(destination, request, createDeadlineNanos());
   }
 
-  HttpResponse<byte[]> sendRequest(Destination destination, ApiRequest request, long deadlineNanos) {
-    return new Exchange<>(destination,
-            request, HttpResponse.BodyHandlers.ofByteArray(), body -> body, deadlineNanos)
+  HttpResponse<byte[]> sendRequest(
+      Destination destination, ApiRequest request, long deadlineNanos) {
+    return new Exchange<>(
+            destination,
+            request,
+            HttpResponse.BodyHandlers.ofByteArray(),
+            body -> body,
+            deadlineNanos)
         .sendUntilAnswered();
   }
 
@@ -90,7 +95,8 @@ final class RequestSender {
                 ? HttpResponse.BodySubscribers.ofInputStream()
                 : HttpResponse.BodySubscribers.mapping(
                     HttpResponse.BodySubscribers.ofByteArray(), ByteArrayInputStream::new);
-    return new Exchange<>(destination,
+    return new Exchange<>(
+            destination,
             request,
             handler,
             body -> ((ByteArrayInputStream) body).readAllBytes(),

@@ -82,7 +82,8 @@ final class ProposalRetryTest implements NodeEnvironment, ResponseHandler<Acknow
         List.of(new StreamEvent.WatermarkAdvanced(0, Positions.createPosition(nowMicros, 0))),
         nowMicros);
     ReplicationStatus.StreamStatus stream =
-        new ReplicationStatus.StreamStatus(0, 0, 0, 0, 0, 0, true, ReplicationStatus.OwnerState.VOTING);
+        new ReplicationStatus.StreamStatus(
+            0, 0, 0, 0, 0, 0, true, ReplicationStatus.OwnerState.VOTING);
     registry.publishReport(
         new SequencerReport(
             new ReplicationStatus(

@@ -122,9 +122,7 @@ final class NodeRateController {
     }
     rate =
         Math.clamp(
-            rate * Math.exp(Math.min(logStep, MAX_LOG_STEP)),
-            MIN_RATE,
-            2 * (meanRate + MIN_RATE));
+            rate * Math.exp(Math.min(logStep, MAX_LOG_STEP)), MIN_RATE, 2 * (meanRate + MIN_RATE));
   }
 
   private void detectOverload(Usage usage, double delaySeconds, boolean isSurge) {

@@ -34,6 +34,9 @@ A member with a valid restart record has forgotten nothing. The only schedule in
 | Let proxies expire | Safe only while no clock stops. Reasoned. |
 | Count proxies towards the f + 1 voters if a majority answers | Not built. It can help only an odd group of five or more in which just some missing members are suspended, and a weaker form [lost a plan](recovery.md#options) in the model. |
 
+**The load and the warm-up.** The first version counted them as part of the interruption. With the unit's `RestartSec` of 5 s and a warm-up of 7 s, no supervised restart would have been short enough.
+`StartHeartbeat` now advances the heartbeat in memory until the recovery starts. It writes nothing, because an earlier machine whose starts keep failing looks stopped to its operator.
+
 The heartbeat also holds the service time. A resumed member uses it like `confirm-time`, to select one of two wall clocks that disagree. After a reboot that still takes the operator.
 
 **What the change relies on.** The earlier process has not run since its disk was copied, and the missing members are stopped at the statement. If a missing member keeps voting behind a partition and an earlier machine restarts beside it, the two now continue.

@@ -16,6 +16,26 @@ public record RestartRecord(
     Heartbeat heartbeat) {
   public static final RestartRecord NONE = new RestartRecord(0, 0, 0, 0, Heartbeat.NONE);
 
+  /** Returns whether the member is continuous, if a process runs at {@code machineMicros}. */
+  public boolean isContinuousAt(long machineMicros) {
+    long ageMicros = machineMicros - heartbeat.machineMicros();
+    return !heartbeat.equals(Heartbeat.NONE)
+        && ageMicros >= 0
+        && ageMicros < Resumption.MAX_PAUSE_MICROS;
+  }
+
+  /** Records that a process runs at {@code machineMicros}, unless the continuity has ended. */
+  public RestartRecord advanceHeartbeat(long machineMicros) {
+    return isContinuousAt(machineMicros)
+        ? new RestartRecord(
+            incarnation,
+            syncedIncarnation,
+            syncedSequence,
+            absentMask,
+            new Heartbeat(machineMicros, heartbeat.getServiceMicrosAt(machineMicros)))
+        : this;
+  }
+
   /**
    * The last time at which a process was voting or {@link MemberState#isContinuous continuous}.
    *
@@ -24,5 +44,10 @@ public record RestartRecord(
    */
   public record Heartbeat(long machineMicros, long serviceMicros) {
     public static final Heartbeat NONE = new Heartbeat(0, 0);
+    public static final long INTERVAL_MICROS = 100_000;
+
+    long getServiceMicrosAt(long laterMachineMicros) {
+      return serviceMicros + laterMachineMicros - machineMicros;
+    }
   }
 }

@@ -16,8 +16,6 @@ final class Resumption {
   /** No shorter than the time for which a replica without a majority answers reads. */
   static final long MAX_PAUSE_MICROS = 10_000_000;
 
-  private static final long HEARTBEAT_INTERVAL_MICROS = 100_000;
-
   private final ReplicationEnvironment environment;
   private final MemberState member;
   private final MemberClock clock;
@@ -51,9 +49,7 @@ final class Resumption {
             && storedRecord.incarnation() != 0
             && member.resumeIncarnation(storedRecord.incarnation());
     member.absentMask = isResumed ? storedRecord.absentMask() : 0;
-    long heartbeatAgeMicros = getHeartbeatAgeMicros();
-    member.isContinuous =
-        isResumed && heartbeatAgeMicros >= 0 && heartbeatAgeMicros < MAX_PAUSE_MICROS;
+    member.isContinuous = isResumed && storedRecord.isContinuousAt(clock.getMachineMicros());
     return isResumed;
   }
 
@@ -61,7 +57,7 @@ final class Resumption {
   OptionalLong findServiceMicros() {
     return storedRecord.heartbeat().equals(Heartbeat.NONE)
         ? OptionalLong.empty()
-        : OptionalLong.of(storedRecord.heartbeat().serviceMicros() + getHeartbeatAgeMicros());
+        : OptionalLong.of(storedRecord.heartbeat().getServiceMicrosAt(clock.getMachineMicros()));
   }
 
   /** Takes another incarnation after a long pause of this process, and returns whether it did. */
@@ -119,18 +115,15 @@ final class Resumption {
   }
 
   private Heartbeat createHeartbeat() {
-    if (!(member.isVoting || member.isContinuous)
-        || getHeartbeatAgeMicros() < HEARTBEAT_INTERVAL_MICROS) {
-      return storedRecord.heartbeat();
+    Heartbeat previous = storedRecord.heartbeat();
+    long machineMicros = clock.getMachineMicros();
+    if (!previous.equals(Heartbeat.NONE)
+        && machineMicros - previous.machineMicros() < Heartbeat.INTERVAL_MICROS) {
+      return previous;
     }
-    return new Heartbeat(
-        clock.getMachineMicros(),
-        member.isVoting ? clock.getServiceMicros() : findServiceMicros().orElseThrow());
-  }
-
-  private long getHeartbeatAgeMicros() {
-    return storedRecord.heartbeat().equals(Heartbeat.NONE)
-        ? Long.MAX_VALUE
-        : clock.getMachineMicros() - storedRecord.heartbeat().machineMicros();
+    // A pause or restart that has ended the continuity has also left the heartbeat too old.
+    return member.isVoting
+        ? new Heartbeat(machineMicros, clock.getServiceMicros())
+        : storedRecord.advanceHeartbeat(machineMicros).heartbeat();
   }
 }

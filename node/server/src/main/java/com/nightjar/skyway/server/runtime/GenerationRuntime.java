@@ -58,6 +58,7 @@ final class GenerationRuntime {
   private final long transportId;
   private final DataDirectory dataDirectory;
   private final StoreRepair storeRepair;
+  private final StartHeartbeat startHeartbeat;
   private final LoadedReplica replica;
   private final WorkerThreads workers;
   private final ProtocolLoop protocolLoop;
@@ -89,6 +90,8 @@ final class GenerationRuntime {
         new StoreRepair(layout, config, listener, configs.getListenHost(configs.getNode(layout)));
     try {
       RestartRecordFile restartFile = configs.openRestartFile(layout);
+      startHeartbeat =
+          new StartHeartbeat(restartFile.readRecord(), MachineFiles::readMonotonicMicros);
       replica =
           LoadWatchdog.runLoad(
               () ->
@@ -274,6 +277,8 @@ final class GenerationRuntime {
     transport.openEndpoint(TrafficClass.WORKER, workers.getNetworkLoop(), workers::handleMessage);
     transport.openEndpoint(TrafficClass.BULK, bulkLoop, this::handleBulkMessage);
     transport.startAccepting();
+    startHeartbeat.close();
+    replica.sequencer().setRestartRecord(startHeartbeat.advanceRecord());
     replica.sequencer().startRecovery();
     workers.startTasks();
     storeRepair.startScrubbing(failure);
@@ -329,6 +334,7 @@ final class GenerationRuntime {
 
   /** Stops the tasks, and closes the files unless the node has failed. */
   void stopReplica() throws IOException, InterruptedException {
+    startHeartbeat.close();
     transport.stopAccepting();
     storeRepair.stopRepairs();
     protocolLoop.stopTask();

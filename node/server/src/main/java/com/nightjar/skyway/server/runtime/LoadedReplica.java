@@ -156,7 +156,6 @@ record LoadedReplica(
               .toList();
       Sequencer sequencer = new Sequencer(config, environment, registry);
       sequencer.requireStoredPosition(requiredPosition);
-      sequencer.setRestartRecord(restartFile.readRecord());
       AtomicBoolean isLogEmpty = new AtomicBoolean(true);
       LogObserver observer =
           new LogObserver(directory, new AtomicBoolean(), failure, new SyncProgress());

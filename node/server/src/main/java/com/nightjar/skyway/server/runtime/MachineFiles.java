@@ -32,6 +32,11 @@ final class MachineFiles {
     return System.currentTimeMillis() - System.nanoTime() / 1_000_000;
   }
 
+  /** Returns the clock that all processes of one boot share. */
+  static long readMonotonicMicros() {
+    return System.nanoTime() / 1_000;
+  }
+
   static boolean isInMemory(Path directory) throws IOException {
     return Files.getFileStore(directory).type().equals("tmpfs");
   }

@@ -105,7 +105,7 @@ final class SystemEnvironment implements SequencerEnvironment {
 
   @Override
   public long getMonotonicMicros() {
-    return System.nanoTime() / 1_000;
+    return MachineFiles.readMonotonicMicros();
   }
 
   @Override

@@ -10,7 +10,16 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from cluster_harness import CURRENT_LAUNCHER, Cluster, create_flight, get_launcher, get_slot_start
+from cluster_harness import (
+    CURRENT_LAUNCHER,
+    PROJECT_DIRECTORY,
+    Cluster,
+    create_flight,
+    create_plan,
+    get_launcher,
+    get_slot_start,
+    require,
+)
 
 STALE_SURVIVOR = "region0-1"
 LOST_NODES = ["region1-1", "region2-1", "region2-0"]
@@ -264,6 +273,18 @@ def test_salvage_ignores_a_later_backup_of_a_drill_that_started_first(command, h
         assert drill_id not in plan_ids
 
 
+def salvage_without_second_shard(cluster):
+    """Starts a successor from first.backup and the disk of shard 0."""
+    time.sleep(7)
+    cluster.terminate_nodes()
+    cluster.erase_disk("region0-1")
+    sources = [f"--data-root={cluster.data_root}", "--backup=first.backup", "--lost=region0-1"]
+    cluster.run_command("salvage", *sources, "--output=salvaged")
+    cluster.run_command("restore", "--backup=salvaged", *cluster.list_successor_options("new"))
+    cluster.use_successor("new")
+    cluster.start_nodes()
+
+
 def test_kept_amendment_of_a_lost_flight_can_be_preempted_and_withdrawn():
     with Cluster(region_count=1, shard_count=2, airspace={"default_capacity": 1}) as cluster:
         kept_cells, lost_cells = cluster.group_cells_by_shard()
@@ -274,14 +295,7 @@ def test_kept_amendment_of_a_lost_flight_can_be_preempted_and_withdrawn():
             first_id = cluster.submit_plan(create_flight(f"order-{index}", start, cells=[lost_cells[index]]))["id"]
             amendment = create_flight(f"order-{index}", start, cells=[kept_cells[index]], replaces=[first_id])
             amendment_ids.append(cluster.submit_plan(amendment)["id"])
-        time.sleep(7)
-        cluster.terminate_nodes()
-        cluster.erase_disk("region0-1")
-        sources = [f"--data-root={cluster.data_root}", "--backup=first.backup", "--lost=region0-1"]
-        cluster.run_command("salvage", *sources, "--output=salvaged")
-        cluster.run_command("restore", "--backup=salvaged", *cluster.list_successor_options("new"))
-        cluster.use_successor("new")
-        cluster.start_nodes()
+        salvage_without_second_shard(cluster)
         cluster.run_command("config", "release-zones")
         emergency = create_flight("rescue", start, cells=[kept_cells[0]], operator="authority", emergency=True)
 
@@ -293,3 +307,44 @@ def test_kept_amendment_of_a_lost_flight_can_be_preempted_and_withdrawn():
             assert result.exit_code == 0, result
 
         assert [cluster.read_plan(plan_id)["active"] for plan_id in amendment_ids] == [False, False]
+
+
+def test_resend_of_a_lost_delayed_flight_books_nothing_beside_its_kept_amendment():
+    with Cluster(region_count=1, shard_count=2, airspace={"default_capacity": 1}) as cluster:
+        kept_cells, lost_cells = cluster.group_cells_by_shard()
+        start = get_slot_start(3600)
+        cluster.run_command("backup", "--output=first.backup")
+        cluster.submit_plan(create_flight("other", start, cells=lost_cells[:1], operator="bolt"))
+        request = {"plan": create_flight("order", start, cells=lost_cells[:1])}
+        booking = cluster.require_answer("/v1/flights?max_delay_seconds=300", request)
+        require(booking["delay_seconds"] > 0, f"the booking is {booking}, expected a delay")
+        cluster.submit_plan(create_flight("order", start, cells=kept_cells[:1], replaces=[booking["verdict"]["id"]]))
+        salvage_without_second_shard(cluster)
+
+        response = cluster.send_request("/v1/flights?max_delay_seconds=300&resent=true", request)
+
+        assert response.status == 400, response
+        assert "kept a plan that replaces it" in response.body["error"]["message"]
+
+
+def test_console_reads_the_withdrawal_of_a_kept_flight():
+    with Cluster(region_count=1, shard_count=2) as cluster:
+        cluster.run_command("backup", "--output=first.backup")
+        flight = create_flight("order", get_slot_start(3600), cells=cluster.group_cells_by_shard()[0][:1])
+        entry = {"id": cluster.submit_plan(flight)["id"], "operator": "acme", "reference": "order"}
+        withdrawal_id = cluster.submit_plan(create_plan("acme", "withdrawal", replaces=[entry["id"]]))["id"]
+        salvage_without_second_shard(cluster)
+        shutil.copytree(PROJECT_DIRECTORY / "node/server/src/main/resources/console", cluster.directory / "console")
+        (cluster.directory / "console/package.json").write_text('{"type": "module"}')
+        script = f"""
+            const fetchUrl = fetch;
+            globalThis.fetch = (path, options) => fetchUrl(new URL(path, "{cluster.get_endpoint()}"), options);
+            globalThis.sessionStorage = {{ getItem: () => null }};
+            const {{ readWithdrawal }} = await import("./console/withdrawals.js");
+            console.log((await readWithdrawal("{withdrawal_id}", {json.dumps(entry)})).id);
+            process.exit();
+        """
+
+        result = cluster.start_process("node", "--input-type=module", "--eval", script).wait_for_result(check=False)
+
+        assert result.stdout.strip() == withdrawal_id, result

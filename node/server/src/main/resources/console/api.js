@@ -127,6 +127,15 @@ export function ignoreStatus(status) {
   };
 }
 
+/** Returns the `after` for a position that was just read. Among a salvage's kept plans, it must name that salvage. */
+export async function createCursor(position) {
+  const { lost_ranges: ranges = [] } = await callApi("/v1/cluster");
+  const keptPositions = ranges
+    .filter((range) => range.kept_through && range.after < position && position < range.before)
+    .map((range) => range.kept_through);
+  return [position, ...keptPositions.sort().slice(-1)].join("~");
+}
+
 export function formatPositionBefore(position) {
   return (BigInt(`0x${position}`) - 1n).toString(16).padStart(16, "0");
 }

@@ -1,6 +1,6 @@
 // The versions of a flight or a closure, from its first plan through its amendments.
 
-import { callApi, ignoreStatus, REDACTED_ID } from "./api.js";
+import { callApi, createCursor, ignoreStatus, REDACTED_ID } from "./api.js";
 import { createCard, createErrorMessage, createNote } from "./dom.js";
 import { addClearance, createPlanTable, readEntry } from "./plan-state.js";
 
@@ -8,7 +8,8 @@ const MAX_VERSION_COUNT = 100;
 
 /** Lists the next plans with the labels of `version`, which usually include its amendments. */
 async function listSuccessors({ operator, reference, position }) {
-  const query = { operator, reference, after: position, limit: MAX_VERSION_COUNT, include: "plan" };
+  const after = await createCursor(position);
+  const query = { operator, reference, after, limit: MAX_VERSION_COUNT, include: "plan" };
   return (await callApi("/v1/plans", { query }).catch(ignoreStatus(403)))?.plans ?? [];
 }
 

@@ -1,4 +1,4 @@
-import { ignoreStatus, readListing, readPlan } from "./api.js";
+import { createCursor, ignoreStatus, readListing, readPlan } from "./api.js";
 import { cacheResults } from "./cache.js";
 import { getServiceMillis } from "./clock.js";
 import {
@@ -56,9 +56,9 @@ async function listLabeledPlans(operator, reference) {
   const query = { operator, reference };
   const { plans } = await readListing("/v1/plans", { query });
   const olderEntries = plans.slice(0, -MAX_RESULT_COUNT);
-  const newest = await readListing("/v1/plans", {
-    query: { ...query, after: olderEntries.at(-1)?.position, include: "plan" },
-  });
+  const after =
+    olderEntries.length > 0 ? await createCursor(olderEntries.at(-1).position) : undefined;
+  const newest = await readListing("/v1/plans", { query: { ...query, after, include: "plan" } });
   return [...olderEntries, ...newest.plans].reverse();
 }
 

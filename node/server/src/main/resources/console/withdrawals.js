@@ -1,6 +1,6 @@
 // Finds the authority's plan that withdrew one of the caller's. Only the feed shows it to an operator.
 
-import { callApi, formatPositionBefore, sendRequest } from "./api.js";
+import { callApi, createCursor, formatPositionBefore, sendRequest } from "./api.js";
 import { cacheResults } from "./cache.js";
 
 const MAX_CACHED_COUNT = 1000;
@@ -27,7 +27,8 @@ async function* readFeedEvents(after) {
 export const readWithdrawal = cacheResults(async (withdrawalId, { id, operator, reference }) => {
   const { plans } = await callApi("/v1/plans", { query: { operator, reference } });
   const position = plans.find((plan) => plan.id === id).replaced_position;
-  for await (const { plan, replaced } of readFeedEvents(formatPositionBefore(position))) {
+  const after = await createCursor(formatPositionBefore(position));
+  for await (const { plan, replaced } of readFeedEvents(after)) {
     if (replaced?.includes(id)) {
       return plan;
     }

@@ -53,6 +53,7 @@ public final class Configuration {
   private final DamagedZones damagedZones;
   private final int finalizedClusterVersion;
   private final Set<PlanId> replacedLostIds = new HashSet<>();
+  private final Set<Integer> replacedLostZones = new HashSet<>();
   private final Map<String, OperatorSettings> settingsByOperator = new LinkedHashMap<>();
 
   /** Computed at its first use. Threads that race compute equal values. */
@@ -79,6 +80,7 @@ public final class Configuration {
         settingsByOperator.put(settings.operator(), settings);
       } else if (version.edit() instanceof DamagedZones damage) {
         replacedLostIds.addAll(damage.replacedPlans());
+        damage.replacedPlans().forEach(id -> replacedLostZones.add(id.getHomeZone()));
       }
     }
     settingsByOperator
@@ -148,6 +150,19 @@ public final class Configuration {
   /** Returns whether any version has {@code id} among its {@link DamagedZones#replacedPlans}. */
   public boolean isLostAndReplaced(PlanId id) {
     return replacedLostIds.contains(id);
+  }
+
+  /** Returns whether {@link #isLostAndReplaced} holds for any plan with this home zone. */
+  public boolean hasLostAndReplacedPlans(int homeZone) {
+    return replacedLostZones.contains(homeZone);
+  }
+
+  /** Refuses a plan for which {@link #isLostAndReplaced} holds. */
+  public void requireNotLostAndReplaced(PlanId id) {
+    if (isLostAndReplaced(id)) {
+      throw RequestException.createInvalid(
+          "a salvage lost plan %s but kept a plan that replaces it, so it is not filed again", id);
+    }
   }
 
   /** Returns the settings of {@code operator}, or null if it has the defaults. */

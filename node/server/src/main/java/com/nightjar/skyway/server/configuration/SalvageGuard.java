@@ -58,13 +58,7 @@ public final class SalvageGuard {
         context.isResent()
             ? PlanIdentity.listLookupIds(encoded, config.layouts().getAirspace())
             : List.of(encoded.id());
-    for (PlanId id : ids) {
-      if (getRestoredConfiguration().isLostAndReplaced(id)) {
-        throw RequestException.createInvalid(
-            "a salvage lost plan %s but kept a plan that replaces it, so it is not filed again",
-            id);
-      }
-    }
+    ids.forEach(getRestoredConfiguration()::requireNotLostAndReplaced);
     if (context.isResent() || plan.isEmergency() || !mayBeDamaged(encoded.id(), plan)) {
       return null;
     }

@@ -107,7 +107,9 @@ final class DelayCandidates {
     return replica
         .runSmallQuery(context, byLabel, latest)
         .handle((result, _) ->
-            result != null && provesNewLabel(result)
+            result != null
+                    && provesNewLabel(result)
+                    && !replica.getConfiguration().hasLostAndReplacedPlans(id.getHomeZone())
                 ? CompletableFuture.completedFuture(new Lookup(result.through(), Map.of()))
                 : replica
                     .runSmallQuery(context, new Query.PlanById(id), latest)
@@ -139,6 +141,8 @@ final class DelayCandidates {
   private CompletableFuture<Boolean> addDecidedCandidates(
       RequestContext context, List<Alternative> candidates, Lookup lookup) {
     CandidateIds ids = new CandidateIds(candidates, airspace);
+    ids.getEntries()
+        .forEach(entry -> replica.getConfiguration().requireNotLostAndReplaced(entry.id()));
     return ids.visitDecidedCandidates(
             replica,
             context,

@@ -3,6 +3,7 @@ package com.nightjar.skyway.server.request;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Archive;
 import com.nightjar.skyway.model.ArchivedRange;
+import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.PlanId;
@@ -119,6 +120,10 @@ public final class ReplicaCalls {
 
   public Archive getArchive() {
     return replica.getConfiguration().getArchive();
+  }
+
+  public Configuration getConfiguration() {
+    return replica.getConfiguration();
   }
 
   public ArchivedRange getArchivedRange() {

@@ -36,7 +36,7 @@ final class FairQueue {
 
   private static final class Account {
     final OperatorLimits limits = new OperatorLimits();
-    final CostPredictor predictor = new CostPredictor();
+    
     final Flow reads = new Flow(this, 1);
     final Flow submissions = new Flow(this, 1);
     final Flow urgentReads = new Flow(this, URGENT_WEIGHT);
@@ -215,8 +215,7 @@ final class FairQueue {
     double excess = RequestCost.getExcess(cost);
     double operatorCost = isAuthority ? cost - excess : cost;
     chargeNode(account, cost);
-    account.limits.chargeCost(account.predictor.settleCost(operatorCost), rates.operatorRate());
-    account.limits.chargeQuota(operatorCost);
+    account.limits.chargeCost(operatorCost, rates.operatorRate());
     account.limits.chargeExcess(isAuthority ? 0 : excess);
     advanceFlow(account.submissions, operatorCost);
     if (isUrgent) {
@@ -339,7 +338,7 @@ final class FairQueue {
 
   private void markActive(Account account) {
     if (account.intervalIndex != intervalIndex) {
-      account.predictor.passIntervals(intervalIndex - account.intervalIndex);
+      
       account.intervalIndex = intervalIndex;
       account.intervalArrivalCount = 0;
       account.intervalCost = 0;
@@ -400,9 +399,7 @@ final class FairQueue {
   private void chargeRequest(Flow flow, int byteCount, boolean isSubmission) {
     double cost = RequestCost.estimateRequest(byteCount);
     chargeNode(flow.account, cost);
-    flow.account.limits.chargeCost(
-        cost + flow.account.predictor.startRequest(), rates.operatorRate());
-    flow.account.limits.chargeQuota(cost);
+    flow.account.limits.chargeCost(cost, rates.operatorRate());
     flow.account.limits.startParsing(byteCount);
     if (flow.isUrgent()) {
       flow.account.limits.chargeUrgentCost(cost);

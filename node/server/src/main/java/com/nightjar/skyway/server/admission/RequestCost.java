@@ -11,7 +11,7 @@ public final class RequestCost {
   public static final int MAX_INLINE_BYTES = 32 << 10;
 
   /** A request above this cost is <em>costly</em>: a few would hold up many usual ones. */
-  static final double MAX_USUAL_COST = 10;
+  public static final double MAX_USUAL_COST = 10;
 
   /** A plan above this cost occupies a deciding thread for about a millisecond or more. */
   private static final double MAX_ORDINARY_COST = 100;

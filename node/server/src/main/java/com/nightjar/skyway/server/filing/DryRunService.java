@@ -74,12 +74,7 @@ public final class DryRunService {
 
   private CompletableFuture<CheckAnswer> runDryRun(
       RequestContext context, Plan plan, Query.DryRun dryRun) {
-    return replica
-        .runQuery(context, dryRun)
-        .thenApply(result -> {
-          plans.chargeCore(context, result.value());
-          return result;
-        })
+    return plans.runDryRun(context, dryRun)
         .thenCompose(result ->
             disclosure
                 .redactVerdict(context, result.value(), result.through())

@@ -28,7 +28,7 @@ final class LargePlanQueue {
 
   private static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(8);
 
-  private record Entry(double cost, CompletableFuture<Boolean> turn, CompletableFuture<?> end) {}
+  private record Entry(double cost, long arrivalNanos, CompletableFuture<Boolean> turn, CompletableFuture<?> end) {}
 
   private static final class Account {
     final ArrayDeque<Entry> entries = new ArrayDeque<>();
@@ -56,9 +56,13 @@ final class LargePlanQueue {
    * ErrorCode#OVERLOADED}. The plan leaves the window when {@code end} completes.
    */
   CompletableFuture<?> waitForTurn(String accountName, double cost, CompletableFuture<?> end) {
-    Entry entry = new Entry(cost, new CompletableFuture<>(), end);
+    Entry entry = new Entry(cost, System.nanoTime(), new CompletableFuture<>(), end);
     synchronized (this) {
       Account account = accountByName.computeIfAbsent(accountName, _ -> new Account());
+      if (account.entries.peek() instanceof Entry first
+          && entry.arrivalNanos() - first.arrivalNanos() > queueTimeout.toNanos() / 2) {
+        return CompletableFuture.failedFuture(createOverloadedError());
+      }
       account.startTag = Math.max(account.startTag, virtualTime);
       account.entries.add(entry);
     }
@@ -69,12 +73,15 @@ final class LargePlanQueue {
         .thenAccept(hasTurn -> {
           if (!hasTurn) {
             removeEntry(accountName, entry);
-            throw new RequestException(
-                ErrorCode.OVERLOADED,
-                "the plan waited over %d s behind other large plans; the plan is not saved"
-                    .formatted(queueTimeout.toSeconds()));
+            throw createOverloadedError();
           }
         });
+  }
+
+  private static RequestException createOverloadedError() {
+    return new RequestException(
+        ErrorCode.OVERLOADED,
+        "the operator's large plans, or its plans at a full cell, exceed its share of the node; the plan is not saved");
   }
 
   private synchronized void removeEntry(String accountName, Entry entry) {

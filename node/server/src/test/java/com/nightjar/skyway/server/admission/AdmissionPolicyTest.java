@@ -385,23 +385,6 @@ final class AdmissionPolicyTest {
     assertThat(requests.getLast().startMillis).isEqualTo(1_001);
   }
 
-  @Test
-  void limitsOperatorWhoseCostIsKnownOnlyFromItsVerdicts() {
-    runLoad(
-        20_000,
-        millis -> {
-          sendRequest("hub", 1);
-          requests.stream()
-              .skip(Math.max(0, requests.size() - 10_000))
-              .filter(request -> request.isStarted() && request.startMillis == millis - 100)
-              .forEach(_ -> {
-                backlog += 100;
-                policy.chargeOperator("hub", 100, false, false);
-              });
-        });
-    assertThat(delaysMicros.subList(5_000, 20_000)).allMatch(delayMicros -> delayMicros < 100_000);
-  }
-
   private void runLoad(int durationMillis, IntConsumer sender) {
     for (nowMillis = 1; nowMillis <= durationMillis; nowMillis++) {
       List<Runnable> dueTasks = List.copyOf(nextStepTasks);

@@ -19,17 +19,11 @@ import com.nightjar.skyway.replica.peer.Outbox;
 import com.nightjar.skyway.replica.status.PartitionProgress;
 import com.nightjar.skyway.replica.status.StatusRegistry;
 import com.nightjar.skyway.storage.PlanStore;
-import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Answers, on the read worker, the queries that need only one partition's store. */
 public final class HistoryReader {
-  private static final int MAX_LOOKUP_KEY_COUNT = 16;
-
-  /** Further scans wait for the next step, so that a lookup waits for no more than one page. */
-  private static final long MAX_STEP_SCAN_MICROS = 1_000;
-
   private final DeferredOverlap overlap;
   private final int partition;
   private final PlanStore store;
@@ -38,9 +32,7 @@ public final class HistoryReader {
   private final ReadOnlyGuard guard;
   private final WaitingReads waitingReads;
   private final SnapshotSender snapshotSender;
-
-  private final ArrayDeque<Runnable> scans = new ArrayDeque<>();
-  private long stepScanMicros;
+  private final ScanQueue scans;
 
   public HistoryReader(
       ReplicaConfig config,
@@ -48,7 +40,9 @@ public final class HistoryReader {
       PlanStore store,
       StatusRegistry registry,
       Outbox outbox,
-      ReadOnlyGuard guard) {
+      ReadOnlyGuard guard,
+      ScanQueue scans) {
+    this.scans = scans;
     overlap = new DeferredOverlap(store, config.airspace());
     this.guard = guard;
     this.partition = partition;
@@ -63,39 +57,13 @@ public final class HistoryReader {
   }
 
   public <T> void startRead(PartitionRequest.Read<T> read, ResponseHandler<ReadResult<T>> handler) {
-    long startMicros = registry.getMonotonicMicros();
-    Runnable start =
+    scans.addRead(
+        read.query(),
         () ->
             waitingReads.startRead(
                 () -> guard.<@Nullable ReadResult<T>>computeValue(() -> evaluateRead(read)),
                 handler,
-                startMicros);
-    if (isScan(read.query())) {
-      scans.add(start);
-      runScans();
-    } else {
-      start.run();
-    }
-  }
-
-  private void runScans() {
-    while (!scans.isEmpty() && stepScanMicros < MAX_STEP_SCAN_MICROS) {
-      long startMicros = registry.getMonotonicMicros();
-      scans.remove().run();
-      stepScanMicros += registry.getMonotonicMicros() - startMicros;
-    }
-  }
-
-  /** Closures and clearances need only lookups. */
-  private static boolean isScan(Query<?> query) {
-    return query instanceof Query.Listing listing
-        && listing.limit() > 0
-        && switch (listing.filter()) {
-          case PlanFilter.ByLabel _ -> false;
-          case PlanFilter.ByIds(List<PlanId> ids) -> ids.size() > MAX_LOOKUP_KEY_COUNT;
-          case PlanFilter.AtPositions keys -> keys.positions().size() > MAX_LOOKUP_KEY_COUNT;
-          default -> true;
-        };
+                registry.getMonotonicMicros()));
   }
 
   public void receiveMessage(int senderNode, PartitionMessage message) {
@@ -108,19 +76,14 @@ public final class HistoryReader {
 
   public void flushOutput(long nowMicros) {
     waitingReads.retryReads(nowMicros);
-    runScans();
-    stepScanMicros = 0;
     if (!registry.getProgress(partition).hasFailed()) {
       snapshotSender.sendChunks();
     }
   }
 
-  /**
-   * Returns whether {@link #flushOutput} would start a scan, or send another chunk of a snapshot.
-   */
+  /** Returns whether {@link #flushOutput} would send another chunk of a snapshot. */
   public boolean hasDeferredWork() {
-    return !scans.isEmpty()
-        || (snapshotSender.hasCredit() && !registry.getProgress(partition).hasFailed());
+    return snapshotSender.hasCredit() && !registry.getProgress(partition).hasFailed();
   }
 
   @SuppressWarnings("unchecked") // Each case yields the type argument of its query.

@@ -23,6 +23,7 @@ import com.nightjar.skyway.replica.coordinator.Coordinator;
 import com.nightjar.skyway.replica.history.HistoryReader;
 import com.nightjar.skyway.replica.history.PredecessorFollower;
 import com.nightjar.skyway.replica.history.PredecessorGateway;
+import com.nightjar.skyway.replica.history.ScanQueue;
 import com.nightjar.skyway.replica.message.BatchDispatcher;
 import com.nightjar.skyway.replica.message.NodeEnvironment;
 import com.nightjar.skyway.replica.message.PartitionMessage;
@@ -75,6 +76,8 @@ public final class Worker {
   /** Empty except on the read worker. */
   private final Map<Integer, HistoryReader> historyByPartition = new LinkedHashMap<>();
 
+  private final ScanQueue scans;
+
   private final IntervalTimer statisticsTimer = new IntervalTimer(WorkerStatistics.INTERVAL_MICROS);
   private final IntervalTimer delayTimer = new IntervalTimer(DELAY_EXCHANGE_INTERVAL_MICROS);
 
@@ -118,6 +121,7 @@ public final class Worker {
     this.index = index;
     nodeIndex = config.nodeIndex();
     this.registry = registry;
+    scans = new ScanQueue(registry::getMonotonicMicros);
     outbox = new Outbox(config, environment, registry);
     directory = new ShardDirectory(config, index, registry, outbox);
     dispatcher = new BatchDispatcher(config, environment, registry.getLoads());
@@ -155,7 +159,8 @@ public final class Worker {
                 getStore.apply(id),
                 registry,
                 outbox,
-                new ReadOnlyGuard(environment::reportDefect)));
+                new ReadOnlyGuard(environment::reportDefect),
+                scans));
       } else if (registry.getLayout().getWorker(id) == index) {
         partitionsById.put(
             id,
@@ -229,6 +234,7 @@ public final class Worker {
     for (HistoryReader history : historyByPartition.values()) {
       history.flushOutput(nowMicros);
     }
+    scans.runScans();
     coordinator.runTimers(nowMicros);
     if (follower != null) {
       follower.runTimers(nowMicros);
@@ -263,7 +269,7 @@ public final class Worker {
 
   /** Returns whether another step should follow although no message has arrived. */
   public boolean hasDeferredWork() {
-    if (coordinator.hasDeferredWork()) {
+    if (coordinator.hasDeferredWork() || !scans.isEmpty()) {
       return true;
     }
     for (Partition partition : partitionsById.values()) {

@@ -399,7 +399,7 @@ final class CoordinatorTest implements NodeEnvironment, PartitionService {
       reader.flushOutput();
     }
 
-    assertThat(results).map(page -> ((PlanPage) page).records().size()).containsExactly(1, 0, 1, 1);
+    assertThat(results).map(page -> ((PlanPage) page).records().size()).containsExactly(0, 1, 1, 1);
   }
 
   @Test
@@ -429,6 +429,7 @@ final class CoordinatorTest implements NodeEnvironment, PartitionService {
             new PlanFilter.InArea(
                 CellSet.of(cells.getCell(0)), Window.createOpenEnded(WINDOW.startNanos())))) {
       reader.handleMessage(createRequest(new Query.Listing(area, 0, Long.MAX_VALUE, 10)));
+      reader.flushOutput();
     }
 
     assertThat(results)

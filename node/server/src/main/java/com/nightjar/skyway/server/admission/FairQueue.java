@@ -36,7 +36,7 @@ final class FairQueue {
 
   private static final class Account {
     final OperatorLimits limits = new OperatorLimits();
-    
+
     final Flow reads = new Flow(this, 1);
     final Flow submissions = new Flow(this, 1);
     final Flow urgentReads = new Flow(this, URGENT_WEIGHT);
@@ -338,7 +338,7 @@ final class FairQueue {
 
   private void markActive(Account account) {
     if (account.intervalIndex != intervalIndex) {
-      
+
       account.intervalIndex = intervalIndex;
       account.intervalArrivalCount = 0;
       account.intervalCost = 0;

@@ -54,7 +54,7 @@ final class OperatorLimits {
   void chargeCost(double cost, double operatorRate) {
     bucket.removeTokens(cost);
     bucket.limitDebt(operatorRate * MAX_DEBT_SECONDS);
-  
+
     if (quotaRate != null) {
       quotaBucket.removeTokens(cost);
       // A quota below 4 requests a second still charges a usual plan in full.

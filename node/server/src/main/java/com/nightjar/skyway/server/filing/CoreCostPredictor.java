@@ -5,8 +5,8 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Predicts the cost of a plan's core from the last verdicts of its account in its home zone. Nothing
- * in a small plan shows that it meets a full cell of high capacity. It is thread-safe.
+ * Predicts the cost of a plan's core from the last verdicts of its account in its home zone.
+ * Nothing in a small plan shows that it meets a full cell of high capacity. It is thread-safe.
  */
 final class CoreCostPredictor {
   private static final double SMOOTHING_FACTOR = 0.25;
@@ -19,7 +19,9 @@ final class CoreCostPredictor {
   private final Map<Key, Double> costByKey = new ConcurrentHashMap<>();
 
   double predictCost(String account, PlanId id) {
-    return costByKey.isEmpty() ? 0 : costByKey.getOrDefault(new Key(account, id.getHomeZone()), 0.0);
+    return costByKey.isEmpty()
+        ? 0
+        : costByKey.getOrDefault(new Key(account, id.getHomeZone()), 0.0);
   }
 
   /** Follows each verdict. */

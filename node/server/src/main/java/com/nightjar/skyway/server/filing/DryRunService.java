@@ -74,7 +74,8 @@ public final class DryRunService {
 
   private CompletableFuture<CheckAnswer> runDryRun(
       RequestContext context, Plan plan, Query.DryRun dryRun) {
-    return plans.runDryRun(context, dryRun)
+    return plans
+        .runDryRun(context, dryRun)
         .thenCompose(result ->
             disclosure
                 .redactVerdict(context, result.value(), result.through())

@@ -28,7 +28,8 @@ final class LargePlanQueue {
 
   private static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(8);
 
-  private record Entry(double cost, long arrivalNanos, CompletableFuture<Boolean> turn, CompletableFuture<?> end) {}
+  private record Entry(
+      double cost, long arrivalNanos, CompletableFuture<Boolean> turn, CompletableFuture<?> end) {}
 
   private static final class Account {
     final ArrayDeque<Entry> entries = new ArrayDeque<>();

@@ -48,8 +48,9 @@ def heal_absent_node_after_crash_of_peer(cluster):
     return NODE_A, NODE_C
 
 
-def restart_suspended_node_after_crash_of_peer(cluster):
-    cluster.kill_nodes(NODE_A)
+def restart_node_after_crash_of_peer(cluster, signal_number):
+    """Behind the proxies no connection is refused, so only a SIGTERM leads to a suspension."""
+    (cluster.terminate_nodes if signal_number == signal.SIGTERM else cluster.kill_nodes)(NODE_A)
     time.sleep(5)
     cluster.kill_nodes(NODE_B)
     cluster.launch_nodes(NODE_A)
@@ -96,7 +97,13 @@ def restart_majority_after_short_full_stop(cluster):
         pytest.param(partial(crash_beside_isolated_node, isolation_seconds=3), 40, id="crash"),
         pytest.param(restart_majority_after_long_full_stop, 40, id="full-stop", marks=waits_for_attestation),
         pytest.param(restart_majority_after_short_full_stop, 40, id="short-stop", marks=pytest.mark.needs_idle_cores),
-        pytest.param(restart_suspended_node_after_crash_of_peer, 40, id="refused", marks=waits_for_attestation),
+        pytest.param(partial(restart_node_after_crash_of_peer, signal_number=signal.SIGKILL), 40, id="killed"),
+        pytest.param(
+            partial(restart_node_after_crash_of_peer, signal_number=signal.SIGTERM),
+            40,
+            id="terminated",
+            marks=waits_for_attestation,
+        ),
     ],
 )
 def test_connected_majority_decides_without_operator(cause_fault, timeout_seconds):

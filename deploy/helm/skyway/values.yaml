@@ -25,7 +25,7 @@ storage:
   size: 500Gi
   className: ""
 
-# The heap is 60% of the memory limit. A CPU limit would delay verdicts in every region.
+# The heap is 70% of the memory limit. A CPU limit would delay verdicts in every region.
 resources:
   requests: {cpu: "4", memory: 16Gi}
   limits: {memory: 16Gi}

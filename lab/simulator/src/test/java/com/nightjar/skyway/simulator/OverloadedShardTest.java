@@ -134,6 +134,37 @@ final class OverloadedShardTest {
         .allSatisfy(exchange -> assertVerdictWithin(exchange, 6 * SECOND_MICROS));
   }
 
+  /** The receiving node repeats its call to the home node every second. */
+  @Test
+  void refusesPassedOnPlansWith429AfterLongWait() {
+    ShardLoad load = new ShardLoad(3, 3);
+    SimulatedNode home = load.senders.getFirst();
+    setCostFactor(load.partNodes, 800);
+
+    List<History.Exchange<Submission, Acknowledgement>> exchanges = new ArrayList<>();
+    for (int index = 0; index < 1_500; index++) {
+      exchanges.add(
+          load.script.sendPlan(
+              load.script.getNode(2, 0), load.createCrossingFlight(home, "large", true)));
+      load.script.loop.runFor(ShardLoad.PLAN_INTERVAL_MICROS);
+    }
+    load.awaitResponses(exchanges);
+
+    assertOnlyRefusalsWithin(exchanges, 5 * SECOND_MICROS);
+  }
+
+  @Test
+  void decidesPassedOnPlanAfterStallOfAllDecidingThreadsOfItsHome() {
+    ShardLoad load = new ShardLoad(3, 2);
+    Plan flight = load.createLocalFlight(load.partNodes.getFirst());
+    for (SimulatedNode node : load.partNodes) {
+      // The first two threads run the protocol and the disk.
+      node.getProcess().listThreads().stream().skip(2).forEach(thread -> thread.stallFor(800_000));
+    }
+
+    load.assertAllDecided(List.of(load.script.sendPlan(load.senders.getFirst(), flight)));
+  }
+
   /** Its clients are faster at another region. */
   @Test
   void answers503IfOnlyThisNodeIsSecondsBehind() {

@@ -1,5 +1,11 @@
 package com.nightjar.skyway.replica.coordinator;
 
+import com.nightjar.skyway.replica.status.StatusRegistry;
+import com.nightjar.skyway.model.ClusterVersion;
+import com.nightjar.skyway.model.ErrorCode;
+import java.util.Objects;
+import java.util.HashMap;
+import java.util.Map;
 import com.nightjar.skyway.model.BinaryWriter;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.replica.ResponseHandlers;
@@ -20,10 +26,17 @@ public final class CallServer {
   private final Outbox outbox;
   private final PartitionService ownPartitions;
 
-  /** The other nodes' calls without an answer. A caller repeats each of them every second. */
-  private final Set<CallKey> openCalls = new HashSet<>();
+  private final StatusRegistry registry;
 
-  public CallServer(NodeEnvironment environment, Outbox outbox, PartitionService ownPartitions) {
+  /** The other nodes' calls without an answer. A caller repeats each of them every second. */
+  private final Map<CallKey, Integer> copyCountByCall = new HashMap<>();
+
+  public CallServer(
+      NodeEnvironment environment,
+      StatusRegistry registry,
+      Outbox outbox,
+      PartitionService ownPartitions) {
+    this.registry = registry;
     this.environment = environment;
     this.outbox = outbox;
     this.ownPartitions = ownPartitions;
@@ -51,7 +64,7 @@ public final class CallServer {
   private <T> void startRequest(
       int node, PeerMessage.Request message, PartitionRequest<T> request) {
     CallKey key = new CallKey(node, message.callerWorker(), message.callId());
-    if (!openCalls.add(key)) {
+    if (copyCountByCall.merge(key, 1, Integer::sum) > 1) {
       return;
     }
     ownPartitions.callPartition(
@@ -59,12 +72,19 @@ public final class CallServer {
         request,
         ResponseHandlers.createHandler(
             result -> {
-              openCalls.remove(key);
+              copyCountByCall.remove(key);
               sendResult(node, message, request, result);
             },
             error -> {
-              openCalls.remove(key);
-              sendError(node, message, error);
+              int copyCount = Objects.requireNonNullElse(copyCountByCall.remove(key), 1);
+              // A plan is known to be unsaved only once each of its copies is refused.
+              boolean refusesEachCopy =
+                  request instanceof PartitionRequest.Write
+                      && error.getCode() != ErrorCode.OUTCOME_UNKNOWN
+                      && registry.isVersionActive(ClusterVersion.V6);
+              for (int index = 0; index < (refusesEachCopy ? copyCount : 1); index++) {
+                sendError(node, message, error);
+              }
             }));
   }
 

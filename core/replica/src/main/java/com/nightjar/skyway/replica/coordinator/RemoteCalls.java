@@ -32,6 +32,10 @@ final class RemoteCalls {
   /** A request or its response may be lost although the node is healthy. */
   private static final long RESEND_INTERVAL_MICROS = 1_000_000;
 
+  /** A node refuses all its copies of a call at once. */
+  private static final long REFUSAL_TIMEOUT_MICROS = 50_000;
+
+  private static final long MIN_WRITE_TIMEOUT_MICROS = 900_000;
   private static final long TIMEOUT_MICROS = 6_000_000;
   static final List<ErrorCode> ERROR_CODES = List.of(ErrorCode.values());
 
@@ -40,7 +44,12 @@ final class RemoteCalls {
     final int shard;
     final PartitionRequest<T> request;
     final ResponseHandler<T> handler;
-    final long deadlineMicros;
+    final long startMicros;
+    long deadlineMicros;
+
+    /** Whether the latest copy's node has refused it, so that no further copy is sent. */
+    boolean isRefused;
+
     int node;
     long sendMicros;
 
@@ -55,11 +64,13 @@ final class RemoteCalls {
         int shard,
         PartitionRequest<T> request,
         ResponseHandler<T> handler,
+        long startMicros,
         long deadlineMicros) {
       this.partition = partition;
       this.shard = shard;
       this.request = request;
       this.handler = handler;
+      this.startMicros = startMicros;
       this.deadlineMicros = deadlineMicros;
     }
 
@@ -119,7 +130,7 @@ final class RemoteCalls {
       long waitMicros =
           request instanceof PartitionRequest.Write write ? write.waitMillis() * 1000 : 0;
       Call<T> call =
-          new Call<>(partition, shard, request, handler, nowMicros + waitMicros + TIMEOUT_MICROS);
+          new Call<>(partition, shard, request, handler, nowMicros, nowMicros + waitMicros + TIMEOUT_MICROS);
       callsById.put(++nextCallId, call);
       sendCall(nextCallId, call, node, nowMicros);
     }
@@ -154,17 +165,19 @@ final class RemoteCalls {
               ? directory.chooseNode(call.shard, call.disconnectedNodes)
               : call.node;
       // A handoff returns to this node, whose own long step is no failure.
-      if (nowMicros > call.deadlineMicros
-          || (node != config.nodeIndex() && !directory.isResponsive(node))) {
+      boolean isResponsive = node == config.nodeIndex() || directory.isResponsive(node);
+      if (nowMicros > call.deadlineMicros || (!isResponsive && !mayAwaitSilentShard(call, nowMicros))) {
         expiredCalls.add(call);
         iterator.remove();
-      } else if (isResendDue || node != call.node) {
+      } else if (isResponsive && !call.isRefused && (isResendDue || node != call.node)) {
         sendCall(entry.getKey(), call, node, nowMicros);
       }
     }
     for (Call<?> call : expiredCalls) {
       call.handler.onError(
-          new RequestException(
+          call.isRefused
+              ? createUnconfirmedError(call)
+              : new RequestException(
               call.canSavePlan() ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.UNAVAILABLE,
               "no node of shard %d answered".formatted(call.shard)));
     }
@@ -172,6 +185,14 @@ final class RemoteCalls {
 
   int getWaitingCount() {
     return callsById.size();
+  }
+
+  /** A read can be repeated elsewhere, but a plan's outcome would be unknown after a mere stall. */
+  private boolean mayAwaitSilentShard(Call<?> call, long nowMicros) {
+    return call.canSavePlan()
+        && (nowMicros - call.startMicros < MIN_WRITE_TIMEOUT_MICROS
+            || directory.isShardAvailable(call.shard))
+        && !registry.hasLostMajority();
   }
 
   private void sendCall(long callId, Call<?> call, int node, long nowMicros) {
@@ -212,7 +233,8 @@ final class RemoteCalls {
     if (isSenderDisconnected) {
       call.disconnectedNodes.add(senderNode);
     }
-    if ((code == ErrorCode.UNAVAILABLE || code == ErrorCode.OUTCOME_UNKNOWN)
+    if (!call.isRefused
+        && (code == ErrorCode.UNAVAILABLE || code == ErrorCode.OUTCOME_UNKNOWN)
         && (isSenderDisconnected || !directory.isUsable(senderNode))) {
       int node = directory.chooseNode(call.shard, call.disconnectedNodes);
       if (directory.isUsable(node) && !call.disconnectedNodes.contains(node)) {
@@ -222,15 +244,24 @@ final class RemoteCalls {
         return;
       }
     }
-    callsById.remove(callId);
-    // One copy's refusal says nothing of the others.
+    // One copy's refusal says nothing of the others, so the call waits for their answers.
     boolean mayBeSaved = call.openCopyCount > 0 && call.canSavePlan();
+    if (mayBeSaved && code != ErrorCode.OUTCOME_UNKNOWN) {
+      if (senderNode == call.node && !call.isRefused) {
+        call.isRefused = true;
+        call.deadlineMicros = registry.getMonotonicMicros() + REFUSAL_TIMEOUT_MICROS;
+      }
+      return;
+    }
+    callsById.remove(callId);
     call.handler.onError(
-        mayBeSaved
-            ? new RequestException(
-                ErrorCode.OUTCOME_UNKNOWN,
-                "no node of shard %d confirmed the plan; send the same plan again, to any node"
-                    .formatted(call.shard))
-            : new RequestException(code, message));
+        mayBeSaved ? createUnconfirmedError(call) : new RequestException(code, message));
+  }
+
+  private static RequestException createUnconfirmedError(Call<?> call) {
+    return new RequestException(
+        ErrorCode.OUTCOME_UNKNOWN,
+        "no node of shard %d confirmed the plan; send the same plan again, to any node"
+            .formatted(call.shard));
   }
 }

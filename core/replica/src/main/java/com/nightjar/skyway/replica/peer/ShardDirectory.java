@@ -1,5 +1,6 @@
 package com.nightjar.skyway.replica.peer;
 
+import java.util.stream.Stream;
 import com.nightjar.skyway.model.Steering;
 import com.nightjar.skyway.replica.IntervalTimer;
 import com.nightjar.skyway.replica.ReplicaConfig;
@@ -28,6 +29,8 @@ public final class ShardDirectory {
   private static final long PING_INTERVAL_MICROS = 50_000;
   private static final long USE_TIMEOUT_MICROS = 10_000_000;
   private static final long MAX_REPORT_AGE_MICROS = 1_000_000;
+
+  private static final long MAX_OVERLOAD_SILENCE_MICROS = 3_000_000;
 
   /** While plans wait for credits, a node without load is asked for its grant this often. */
   private static final long MIN_GRANT_INTERVAL_MICROS = 10_000;
@@ -184,7 +187,21 @@ public final class ShardDirectory {
 
   /** Returns false if no node of {@code shard} that this one reaches can decide plans. */
   public boolean isShardAvailable(int shard) {
-    return shard == config.getShard() || isUsable(chooseNode(shard));
+    return shard == config.getShard() || isUsable(chooseNode(shard)) || isSilentFromOverload(shard);
+  }
+
+  /** A node answers only between its steps, so all of an overloaded shard can seem to have failed. */
+  private boolean isSilentFromOverload(int shard) {
+    return regionsByDistance.stream()
+        .map(region -> config.topology().getNodeIndex(shard, region))
+        .flatMap(node -> Stream.ofNullable(registry.getLoads().findReport(node)))
+        .max(Comparator.comparingLong(NodeLoads.Received::atMicros))
+        .filter(latest ->
+            nowMicros - latest.atMicros() < MAX_OVERLOAD_SILENCE_MICROS
+                && latest.report().isHealthy()
+                && latest.report().grant() instanceof Grant grant
+                && grant.isCongested())
+        .isPresent();
   }
 
   /** Returns the {@link LoadReport#partPermille} of {@code shard}. The own shard has no limit. */

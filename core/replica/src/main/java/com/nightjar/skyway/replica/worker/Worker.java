@@ -128,7 +128,7 @@ public final class Worker {
     coordinator =
         new Coordinator(
             config, index, environment, registry, directory, outbox, this::startRequest, counters);
-    server = new CallServer(environment, outbox, this::startRequest);
+    server = new CallServer(environment, registry, outbox, this::startRequest);
     memory =
         index == WorkerLayout.NETWORK_WORKER ? new MemoryLimit(config, registry, outbox) : null;
     disk = index == WorkerLayout.NETWORK_WORKER ? new DiskLimit(config, registry, outbox) : null;

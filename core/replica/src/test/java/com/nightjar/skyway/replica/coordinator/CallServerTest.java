@@ -87,8 +87,9 @@ final class CallServerTest implements NodeEnvironment, PartitionService {
             1,
             RecoveryConfig.DEFAULT,
             1 << 30);
-    Outbox outbox = new Outbox(config, this, new StatusRegistry(config, () -> 0, 0));
-    new CallServer(this, outbox, this).serveRequest(1, new PeerMessage.Request(0, 0, 7, REQUEST));
+    StatusRegistry registry = new StatusRegistry(config, () -> 0, 0);
+    Outbox outbox = new Outbox(config, this, registry);
+    new CallServer(this, registry, outbox, this).serveRequest(1, new PeerMessage.Request(0, 0, 7, REQUEST));
     outbox.flushMessages(0);
 
     assertThat(sentBatch.length).isBetween(1, MessageCategory.MAX_MESSAGE_BYTES);

@@ -134,6 +134,34 @@ final class ProposalRetryTest implements NodeEnvironment, ResponseHandler<Acknow
     assertThat(errorCodes).containsExactly(ErrorCode.UNAVAILABLE);
   }
 
+  @Test
+  void awaitsMajorityAfterOwnStall() {
+    isTimeoutExpected = true;
+    submitAuthorizedPlan("b", Positions.ORIGIN, 0);
+    nowMicros += 600_000;
+    worker.handleMessage(
+        new WorkerMessage.Report(
+            new SequencerReport(
+                new ReplicationStatus(
+                    true,
+                    false,
+                    1,
+                    "",
+                    registry.getReport().replication().streams(),
+                    RecoveryStatus.UNKNOWN,
+                    nowMicros,
+                    0,
+                    0),
+                0,
+                Map.of())));
+
+    advanceTime(0);
+    advanceTime(400_000);
+    assertThat(errorCodes).isEmpty();
+    advanceTime(200_000);
+    assertThat(errorCodes).containsExactly(ErrorCode.OUTCOME_UNKNOWN);
+  }
+
   /** A check that fails only for a new plan gives the deadline 0, which any attempt exceeds. */
   @Test
   void refusesExpiredPlanAsInvalidOnlyWithoutUndecidedAttempt() {

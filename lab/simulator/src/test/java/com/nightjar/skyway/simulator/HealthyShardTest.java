@@ -18,7 +18,9 @@ import com.nightjar.skyway.model.RuleEdit;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.model.Window;
+import com.nightjar.skyway.model.Zones;
 import com.nightjar.skyway.replica.Acknowledgement;
+import com.nightjar.skyway.replica.MessageCategory;
 import com.nightjar.skyway.replica.PlanFilter;
 import com.nightjar.skyway.replica.PlanPage;
 import com.nightjar.skyway.replica.Query;
@@ -60,6 +62,33 @@ final class HealthyShardTest {
         .containsExactly(cancellation);
     assertThat(readArea(DEFERRED_WINDOW).isStale()).isTrue();
     script.checkPromises();
+  }
+
+  @Test
+  void delaysLookupOfClosureOnlyForUndecidedPlanWithItsLabel() {
+    script.connectShards();
+    script.cluster.getNetwork().setFilter((_, _, category) -> category == MessageCategory.WORKER);
+    Plan undecided = createCrossingFlight(0, DEFERRED_WINDOW);
+    script.sendPlan(node, undecided);
+    script.loop.runFor(50_000);
+    long position =
+        script.awaitResult(script.sendPlan(node, script.createFlight(1, cell))).position();
+    ReadBound bound = new ReadBound(position, ReadBound.Mode.UNORDERED);
+    int zone = Zones.getCellZone(cell);
+
+    var otherLookup =
+        history.runQuery(node, createListing(new PlanFilter.ByLabel("faa", "fire", zone)), bound);
+    var ownLookup =
+        history.runQuery(
+            node,
+            createListing(
+                new PlanFilter.ByLabel(undecided.operator(), undecided.reference(), zone)),
+            bound);
+
+    script.awaitResult(otherLookup);
+    script.awaitResult(ownLookup);
+    assertThat(otherLookup.receiveMicros - otherLookup.sendMicros).isLessThan(100_000);
+    assertThat(ownLookup.receiveMicros - ownLookup.sendMicros).isBetween(500_000L, 1_500_000L);
   }
 
   @Test

@@ -1,12 +1,8 @@
 package com.nightjar.skyway.replica.coordinator;
 
-import com.nightjar.skyway.replica.status.StatusRegistry;
+import com.nightjar.skyway.model.BinaryWriter;
 import com.nightjar.skyway.model.ClusterVersion;
 import com.nightjar.skyway.model.ErrorCode;
-import java.util.Objects;
-import java.util.HashMap;
-import java.util.Map;
-import com.nightjar.skyway.model.BinaryWriter;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.replica.ResponseHandlers;
 import com.nightjar.skyway.replica.message.MessageBatcher;
@@ -15,8 +11,10 @@ import com.nightjar.skyway.replica.message.PartitionRequest;
 import com.nightjar.skyway.replica.message.PeerMessage;
 import com.nightjar.skyway.replica.message.WorkerMessage;
 import com.nightjar.skyway.replica.peer.Outbox;
-import java.util.HashSet;
-import java.util.Set;
+import com.nightjar.skyway.replica.status.StatusRegistry;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 
 /** Runs other coordinators' requests on one worker's partitions, and sends the outcomes back. */
 public final class CallServer {

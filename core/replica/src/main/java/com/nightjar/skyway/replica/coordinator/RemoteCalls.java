@@ -130,7 +130,13 @@ final class RemoteCalls {
       long waitMicros =
           request instanceof PartitionRequest.Write write ? write.waitMillis() * 1000 : 0;
       Call<T> call =
-          new Call<>(partition, shard, request, handler, nowMicros, nowMicros + waitMicros + TIMEOUT_MICROS);
+          new Call<>(
+              partition,
+              shard,
+              request,
+              handler,
+              nowMicros,
+              nowMicros + waitMicros + TIMEOUT_MICROS);
       callsById.put(++nextCallId, call);
       sendCall(nextCallId, call, node, nowMicros);
     }
@@ -166,7 +172,8 @@ final class RemoteCalls {
               : call.node;
       // A handoff returns to this node, whose own long step is no failure.
       boolean isResponsive = node == config.nodeIndex() || directory.isResponsive(node);
-      if (nowMicros > call.deadlineMicros || (!isResponsive && !mayAwaitSilentShard(call, nowMicros))) {
+      if (nowMicros > call.deadlineMicros
+          || (!isResponsive && !mayAwaitSilentShard(call, nowMicros))) {
         expiredCalls.add(call);
         iterator.remove();
       } else if (isResponsive && !call.isRefused && (isResendDue || node != call.node)) {
@@ -178,8 +185,8 @@ final class RemoteCalls {
           call.isRefused
               ? createUnconfirmedError(call)
               : new RequestException(
-              call.canSavePlan() ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.UNAVAILABLE,
-              "no node of shard %d answered".formatted(call.shard)));
+                  call.canSavePlan() ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.UNAVAILABLE,
+                  "no node of shard %d answered".formatted(call.shard)));
     }
   }
 

@@ -7,7 +7,6 @@ import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.Evidence;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
-import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Verdict;
 import com.nightjar.skyway.replica.PlanFilter;
 import com.nightjar.skyway.replica.message.EntryPayload;
@@ -48,13 +47,14 @@ final class DeferredOverlap {
    * Returns the highest position, up to {@code appendPosition}, at which a later scan of the store
    * is exact, or {@link #UNKNOWN_POSITION}. An attempt leaves the deferred set only after its plan
    * is stored.
+   *
+   * @param omittedPosition the scan may lack the attempts at or below it
    */
-  long findExactPosition(PlanFilter filter, long appendPosition) {
+  long findExactPosition(PlanFilter filter, long omittedPosition, long appendPosition) {
     Predicate<PlanSummary> prefilter = PlanSummary.createPrefilter(filter, airspace);
     summarizedBytes = 0;
     examinedBytes = 0;
-    for (DeferredAttempt attempt :
-        store.getDeferredAttempts().listAttemptsAbove(Positions.ORIGIN)) {
+    for (DeferredAttempt attempt : store.getDeferredAttempts().listAttemptsAbove(omittedPosition)) {
       if (attempt.position() > appendPosition) {
         break;
       }

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers, on the read worker, the queries that need only one partition's store. */
 public final class HistoryReader {
+  /** How long a closure's lookup waits for an undecided version, however early that is deferred. */
+  private static final long MAX_VERSION_WAIT = Positions.createPosition(1_000_000, 0);
+
   private final DeferredOverlap overlap;
   private final int partition;
   private final PlanStore store;
@@ -110,6 +113,9 @@ public final class HistoryReader {
           0);
     }
     if (position > exactPosition) {
+      if (isClosureLookup(read)) {
+        registry.publishAwaitedPosition(partition, position);
+      }
       return null;
     }
     Object value =
@@ -134,11 +140,25 @@ public final class HistoryReader {
     if (!(read.query() instanceof Query.Listing listing)) {
       return progress.appliedPosition();
     }
-    return progress.appliedPosition() == progress.appendPosition()
-            || read.bound().mode() == ReadBound.Mode.UNORDERED
-            || listing.filter() instanceof PlanFilter.AtPositions
-        ? progress.appendPosition()
-        : overlap.findExactPosition(listing.filter(), progress.appendPosition());
+    long appendPosition = progress.appendPosition();
+    if (progress.appliedPosition() == appendPosition
+        || listing.filter() instanceof PlanFilter.AtPositions) {
+      return appendPosition;
+    }
+    if (isClosureLookup(read)) {
+      return overlap.findExactPosition(
+          listing.filter(), appendPosition - MAX_VERSION_WAIT, appendPosition);
+    }
+    return read.bound().mode() == ReadBound.Mode.UNORDERED
+        ? appendPosition
+        : overlap.findExactPosition(listing.filter(), Positions.ORIGIN, appendPosition);
+  }
+
+  /** A closure is filed after a lookup of its versions, which no other plan should delay. */
+  private static boolean isClosureLookup(PartitionRequest.Read<?> read) {
+    return read.bound().mode() == ReadBound.Mode.UNORDERED
+        && read.query() instanceof Query.Listing listing
+        && listing.filter() instanceof PlanFilter.ByLabel;
   }
 
   private PlanState createPlanState(@Nullable DecidedPlan plan, long position) {

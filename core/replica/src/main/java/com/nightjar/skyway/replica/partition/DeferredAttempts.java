@@ -25,6 +25,9 @@ final class DeferredAttempts {
    */
   private static final long INTERVAL_MICROS = 500_000;
 
+  /** It replaces that interval for the attempts that an urgent read waits for. */
+  private static final long URGENT_INTERVAL_MICROS = 25_000;
+
   /** Replaced plans stay this long for the reads below a deferred attempt. */
   private static final long RELEASE_DELAY = Positions.createPosition(300_000_000, 0);
 
@@ -36,7 +39,9 @@ final class DeferredAttempts {
   private final UnappliedBacklog backlog;
   private final Counters counters;
   private final IntervalTimer timer = new IntervalTimer(INTERVAL_MICROS);
+  private final IntervalTimer urgentTimer = new IntervalTimer(URGENT_INTERVAL_MICROS);
   private long previousIndexedPosition = Positions.ORIGIN;
+  private long previousAwaitedPosition = Positions.ORIGIN;
 
   DeferredAttempts(
       Engine engine,
@@ -59,7 +64,11 @@ final class DeferredAttempts {
     }
   }
 
-  void runTimers(long nowMicros, long nodeIndexedPosition) {
+  void runTimers(long nowMicros, long nodeIndexedPosition, long awaitedPosition) {
+    if (awaitedPosition > engine.getAppendPosition() && urgentTimer.pollExpiry(nowMicros)) {
+      engine.allowDeferralThrough(previousAwaitedPosition);
+      previousAwaitedPosition = Math.min(awaitedPosition, nodeIndexedPosition);
+    }
     if (timer.pollExpiry(nowMicros)) {
       engine.allowDeferralThrough(previousIndexedPosition);
       engine.allowReleaseThrough(engine.getAppendPosition() - RELEASE_DELAY);

@@ -266,7 +266,7 @@ public final class Partition {
     votes.flushVotes(engine.getAppendPosition(), nowMicros);
     registry.publishIndexedPosition(id, engine.getIndexedPosition());
     long nodeIndexedPosition = registry.getLowestIndexedPosition();
-    deferredAttempts.runTimers(nowMicros, nodeIndexedPosition);
+    deferredAttempts.runTimers(nowMicros, nodeIndexedPosition, registry.getAwaitedPosition(id));
     gate.runTimers(nowMicros);
     if (gate.hasEnded()) {
       submissions.refuseRemainingPlans(nowMicros);

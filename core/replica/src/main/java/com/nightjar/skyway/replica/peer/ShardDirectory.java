@@ -1,6 +1,5 @@
 package com.nightjar.skyway.replica.peer;
 
-import java.util.stream.Stream;
 import com.nightjar.skyway.model.Steering;
 import com.nightjar.skyway.replica.IntervalTimer;
 import com.nightjar.skyway.replica.ReplicaConfig;
@@ -17,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -190,7 +190,9 @@ public final class ShardDirectory {
     return shard == config.getShard() || isUsable(chooseNode(shard)) || isSilentFromOverload(shard);
   }
 
-  /** A node answers only between its steps, so all of an overloaded shard can seem to have failed. */
+  /**
+   * A node answers only between its steps, so all of an overloaded shard can seem to have failed.
+   */
   private boolean isSilentFromOverload(int shard) {
     return regionsByDistance.stream()
         .map(region -> config.topology().getNodeIndex(shard, region))

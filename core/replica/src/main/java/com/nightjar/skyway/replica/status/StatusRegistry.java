@@ -68,6 +68,7 @@ public final class StatusRegistry {
   private volatile @Nullable StatisticsSum statisticsSum;
   private final AtomicLongArray freedPositions;
   private final AtomicLongArray indexedPositions;
+  private final AtomicLongArray awaitedPositions;
   private final AtomicIntegerArray waitingFlags;
   private volatile SequencerReport report;
   private volatile ClockLag clockLag = ClockLag.NONE;
@@ -105,6 +106,7 @@ public final class StatusRegistry {
     loads = new NodeLoads(config.nodeIndex(), config.topology().nodes().size());
     waitingFlags = new AtomicIntegerArray(layout.getPartitionCount());
     indexedPositions = new AtomicLongArray(layout.getPartitionCount());
+    awaitedPositions = new AtomicLongArray(layout.getPartitionCount());
     freedPositions = new AtomicLongArray(config.shardMap().getPartitionCount());
     generationRange = new AtomicReference<>(GenerationRange.createInitial(config.generation()));
     progress =
@@ -189,6 +191,15 @@ public final class StatusRegistry {
       position = Math.min(position, indexedPositions.get(index));
     }
     return position;
+  }
+
+  /** Reports that an urgent read waits for the partition's append position to reach this one. */
+  public void publishAwaitedPosition(int partition, long position) {
+    awaitedPositions.accumulateAndGet(layout.getLocalIndex(partition), position, Math::max);
+  }
+
+  public long getAwaitedPosition(int partition) {
+    return awaitedPositions.get(layout.getLocalIndex(partition));
   }
 
   public void publishDifferingRegions(int partition, BitSet regions) {

@@ -89,7 +89,8 @@ final class CallServerTest implements NodeEnvironment, PartitionService {
             1 << 30);
     StatusRegistry registry = new StatusRegistry(config, () -> 0, 0);
     Outbox outbox = new Outbox(config, this, registry);
-    new CallServer(this, registry, outbox, this).serveRequest(1, new PeerMessage.Request(0, 0, 7, REQUEST));
+    new CallServer(this, registry, outbox, this)
+        .serveRequest(1, new PeerMessage.Request(0, 0, 7, REQUEST));
     outbox.flushMessages(0);
 
     assertThat(sentBatch.length).isBetween(1, MessageCategory.MAX_MESSAGE_BYTES);

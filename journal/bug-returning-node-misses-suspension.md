@@ -1,7 +1,7 @@
 # A returning node misses a provisional suspension, or its end
 
 Reports: K20, K55
-Status: partly fixed
+Status: fixed
 
 A review of the journal (by a model) listed this. A node that was cut off or paused accepted a provisionally suspended operator's plans for up to 10 s, or refused a resumed one's.
 
@@ -11,7 +11,10 @@ A review of the journal (by a model) listed this. A node that was cut off or pau
 
 **Test.** `test_node_learns_a_provisional_suspension_when_it_returns` fails on 0.4.0. Its first version failed once with the fix too: by the logs, that cut was shorter than one tick of 500 ms. It now lasts 1.5 s longer.
 
-**Still open.** The node serves until its first poll returns, up to about 1 s. A node that the command cannot reach, but its peers can, still needs up to 10 s. No backup has a provisional suspension.
-A fix is possible, and was not built: a node could push each new entry to its peers, with a message of cluster version 6. `test_node_that_the_command_does_not_reach_learns_a_provisional_suspension_within_2_s` expects the bug.
+**A second fix.** A node that the command could not reach, but its peers could, still needed up to 10 s. Now a node that learns an entry polls in six ticks too, and sends its offer of layouts to a peer that lacks the entry. An offer makes its receiver poll.
+Sending the entry itself was rejected: it needs a new message, and a removed node keeps a valid certificate. Telling all peers would take N² connections. If all others know the entry, a tick misses a node with a probability of about e⁻² in a large cluster.
+`test_node_that_the_command_does_not_reach_learns_a_provisional_suspension_within_2_s` was an expected failure, and passes.
 
-**Cost.** Ten more connections after each return.
+**Limits.** A returning node serves until its first poll returns, which is within the promised 2 s. No backup has a provisional suspension, as the manual says.
+
+**Cost.** Ten more connections for each node after a return or a suspension.

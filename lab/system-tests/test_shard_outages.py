@@ -135,7 +135,7 @@ def test_node_learns_a_provisional_suspension_when_it_returns():
             )
 
 
-@pytest.mark.known_bug("returning-node-misses-suspension")
+@pytest.mark.needs_idle_cores
 def test_node_that_the_command_does_not_reach_learns_a_provisional_suspension_within_2_s():
     with Cluster() as cluster:
         name = cluster.names[-1]

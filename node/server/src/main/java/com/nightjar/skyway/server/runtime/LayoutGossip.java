@@ -221,10 +221,11 @@ final class LayoutGossip {
       Summary summary = queryPeer(peer, LayoutDocument.SUMMARY, Summary.class);
       fence.receiveEndedClusters(summary.endedClusterIds());
       ClusterLayouts.Summary own = ownLayouts.get().createSummary();
-
+      boolean lacksSuspension = false;
       if (own.clusterId().equals(summary.layouts().clusterId())) {
         versions.receivePeerVersion(summary.clusterVersion());
-        var _ = suspensions.mergeValue(summary.suspensions());
+        lacksSuspension =
+            !suspensions.mergeValue(summary.suspensions()).equals(summary.suspensions());
         exchangeMoves(peer, own.clusterId(), summary.moves());
         restoredStart.addPositions(summary.startPositions());
         startedShards.addShards(summary.startedShards());
@@ -232,7 +233,7 @@ final class LayoutGossip {
       }
       if (own.isBehind(summary.layouts())) {
         receiver.accept(queryPeer(peer, LayoutDocument.FULL, ClusterLayouts.class));
-      } else if (summary.layouts().isBehind(own)) {
+      } else if (summary.layouts().isBehind(own) || lacksSuspension) {
         listener.offerLayout(peer, ResponseJson.formatResponse(ownLayouts.get())).join();
       }
       // A peer with later layouts knows more than its started shards say.

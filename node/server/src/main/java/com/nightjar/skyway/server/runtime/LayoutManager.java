@@ -43,7 +43,10 @@ final class LayoutManager {
   /** A healthy node polls only this often, for the moves and suspensions that it has missed. */
   private static final Duration IDLE_POLL_INTERVAL = Duration.ofSeconds(10);
 
-  /** A node that has regained its majority polls in this many further ticks. */
+  /**
+   * A node that has regained its majority, or has learned a suspension, polls in this many further
+   * ticks.
+   */
   private static final int REJOIN_POLL_COUNT = 6;
 
   private static final Duration DISCOVERY_TIMEOUT = Duration.ofSeconds(3);
@@ -78,6 +81,7 @@ final class LayoutManager {
   private final FirstStartGuard firstStart;
   private final AtomicBoolean isPollRequested = new AtomicBoolean(true);
   private int remainingPollCount;
+  private ProvisionalSuspensions lastSuspensions = ProvisionalSuspensions.NONE;
   private long lastTickNanos = System.nanoTime();
   private final NodeLayoutCopy layoutCopy;
   private volatile long unknownGenerationNanos = System.nanoTime();
@@ -410,7 +414,9 @@ final class LayoutManager {
     }
   }
 
+  /** The sender may also know a suspension, which this node takes only from peers that it asks. */
   private void receiveOffer(byte[] document) {
+    isPollRequested.set(true);
     ClusterLayouts offered;
     try {
       offered = ResponseJson.parseResponse(document, ClusterLayouts.class);
@@ -472,13 +478,18 @@ final class LayoutManager {
     firstStart.checkStart();
   }
 
-  /** A node that was cut off or paused may have missed a suspension, or its end. */
+  /**
+   * A node that was cut off or paused may have missed a suspension, or its end. One that has
+   * learned either looks for peers that have missed it.
+   */
   private boolean isPollDue(Observation observation) {
     boolean wasPaused =
         observation.nowNanos() - lastTickNanos > 3 * LayoutStateMachine.TICK_INTERVAL.toNanos();
     lastTickNanos = observation.nowNanos();
+    ProvisionalSuspensions previousSuspensions = lastSuspensions;
+    lastSuspensions = suspensions.getValue();
     remainingPollCount =
-        wasPaused || !observation.hasMajority()
+        wasPaused || !observation.hasMajority() || !lastSuspensions.equals(previousSuspensions)
             ? REJOIN_POLL_COUNT
             : Math.max(0, remainingPollCount - 1);
     return isPollRequested.getAndSet(false) || remainingPollCount > 0;

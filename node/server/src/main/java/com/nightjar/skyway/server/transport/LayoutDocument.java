@@ -4,7 +4,10 @@ package com.nightjar.skyway.server.transport;
 public enum LayoutDocument {
   SUMMARY(-1),
   FULL(-2),
-  /** The connecting node sends its full layouts, because the peer's summary is behind them. */
+  /**
+   * The connecting node sends its full layouts, because the peer's summary is behind. The peer then
+   * polls.
+   */
   OFFER(-3),
   /** A node of a successor sends a request for a page of the predecessor's plans. */
   HISTORY(-4),

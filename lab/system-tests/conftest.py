@@ -12,7 +12,7 @@ from types import ModuleType
 
 import pytest
 
-from cluster_harness import CURRENT_LAUNCHER, SetupError
+from cluster_harness import CURRENT_LAUNCHER, MissedTriggerError
 
 MAX_ATTEMPT_COUNT = 3
 
@@ -51,12 +51,12 @@ def must_show_bug(item: pytest.Item) -> bool:
 
 @pytest.hookimpl(tryfirst=True)
 def pytest_pyfunc_call(pyfuncitem: pytest.Function) -> bool | None:
-    """Repeats a test that has missed its trigger, and leaves the last attempt to pytest. A failed assertion is final."""
+    """Repeats a test that has missed its trigger, and leaves the last attempt to pytest. Any other failure is final."""
     arguments = {name: pyfuncitem.funcargs[name] for name in inspect.signature(pyfuncitem.obj).parameters}
     for attempt_number in range(1, MAX_ATTEMPT_COUNT):
         try:
             pyfuncitem.obj(**arguments)
-        except SetupError as error:
+        except MissedTriggerError as error:
             cause = str(error)
         else:
             if not must_show_bug(pyfuncitem):

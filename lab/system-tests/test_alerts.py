@@ -7,7 +7,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
-from cluster_harness import Cluster, create_flight, require, wait_until
+from cluster_harness import Cluster, create_flight, require_trigger, wait_until
 from cluster_harness.prometheus import Prometheus
 from cluster_harness.scenarios import DAY_SECONDS
 
@@ -49,6 +49,8 @@ def test_refusal_alert_counts_refusals_by_admission_control_and_validation():
                 futures.append(executor.submit(cluster.send_request, "/v1/plans", plan))
             time.sleep(0.1)
         counts = collections.Counter(future.result().status for future in futures)
-        require(counts[400] + counts[429] > len(futures) // 3, f"the statuses are {counts}, expected more refusals")
+        require_trigger(
+            counts[400] + counts[429] > len(futures) // 3, f"the statuses are {counts}, expected more refusals"
+        )
         time.sleep(5)
         assert "SkywayPlansRefused" in prometheus.list_active_alerts(), counts

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 
 import pytest
 
-from cluster_harness import Cluster, create_flight, create_plan, require
+from cluster_harness import Cluster, create_flight, create_plan, require_trigger
 
 CLEARANCE_LEAD_SECONDS = 30
 DEADLINE_INTERVAL_SECONDS = 0.125
@@ -78,7 +78,7 @@ def test_no_flight_is_both_cleared_and_withdrawn_while_nodes_are_killed(killed_n
         deadlines = [start_time + index * DEADLINE_INTERVAL_SECONDS for index in range(FLIGHT_COUNT)]
         with ThreadPoolExecutor(32) as executor:
             races = list(executor.map(lambda entry: book_race(cluster, cells, *entry), enumerate(deadlines)))
-            require(time.time() < start_time, f"booking took over {BOOKING_SECONDS} s")
+            require_trigger(time.time() < start_time, f"booking took over {BOOKING_SECONDS} s")
             load = executor.submit(run_races, cluster, races)
             time.sleep(start_time - time.time())
             kill_count = 0
@@ -100,4 +100,6 @@ def test_no_flight_is_both_cleared_and_withdrawn_while_nodes_are_killed(killed_n
             assert is_active or not is_cleared
             assert status != 200 or not is_active
             assert status not in (400, 429, 503) or is_active
-        require(any(race.is_cleared for race in races) and not all(active_flags), f"one side always won: {outcomes}")
+        require_trigger(
+            any(race.is_cleared for race in races) and not all(active_flags), f"one side always won: {outcomes}"
+        )

@@ -18,7 +18,7 @@ from cluster_harness import (
     format_time,
     get_slot_start,
     poll_until,
-    require,
+    require_trigger,
     wait_until,
 )
 from cluster_harness.dense_airspace import AREAS, NETWORKS, create_airspace_json
@@ -232,7 +232,9 @@ def test_closure_withdraws_a_flight_while_a_corridor_closure_waits_for_a_failed_
             plan = create_plan("authority", f"closure-{index}", constraints=[closure])
             return cluster.send_request("/v1/plans?wait_ms=2000", plan, node=node).status
 
-        require(202 in map(submit_corridor_closure, range(crossing_flight_count)), "no corridor closure is pending")
+        require_trigger(
+            202 in map(submit_corridor_closure, range(crossing_flight_count)), "no corridor closure is pending"
+        )
         window = create_window(start, 40 * 60)
         options = [f"--start={window['start']}", f"--end={window['end']}", f"--endpoint={cluster.get_endpoint(node)}"]
         result = cluster.run_command(

@@ -19,7 +19,7 @@ from cluster_harness import (
     create_window,
     get_slot_start,
     poll_until,
-    require,
+    require_trigger,
     wait_until,
 )
 
@@ -125,7 +125,7 @@ def test_attestation_resumes_after_all_nodes_crash_in_a_handover():
         command.send_signal(signal.SIGCONT)
         wait_for_handover(cluster, 0.9)
         remaining_seconds = checkpoint_time + 0.8 - time.time()
-        require(remaining_seconds > 0, "the handover was reported after the time of the crash")
+        require_trigger(remaining_seconds > 0, "the handover was reported after the time of the crash")
         time.sleep(remaining_seconds)
         cluster.kill_nodes()
         command.kill()

@@ -14,7 +14,7 @@ from cluster_harness import (
     create_window,
     derive_cell,
     get_slot_start,
-    require,
+    require_trigger,
     wait_until,
 )
 
@@ -102,7 +102,7 @@ def test_lost_range_covers_a_plan_of_the_old_majority_when_nodes_switch_one_by_o
         cluster.launch_nodes(*other_names)
         cluster.wait_until_healthy()
         time.sleep(3)
-        require(
+        require_trigger(
             cluster.send_request(f"/v1/plans/{verdict['id']}?consistency=latest").status == 404, "the plan is not lost"
         )
         for name in cluster.names:

@@ -19,6 +19,7 @@ from cluster_harness import (
     derive_cell,
     get_slot_start,
     require,
+    require_trigger,
     wait_until,
 )
 from cluster_harness.dense_airspace import CELLS, create_airspace_json
@@ -39,7 +40,7 @@ def test_revocation_covers_an_unused_token_that_a_fast_clock_issued_offline():
         cluster.tokens["acme"] = command.wait_for_result().stdout.strip()
         issue_time = time.time() + lead_seconds
         cluster.run_command("operator", "revoke-tokens", "acme")
-        require(time.time() < issue_time - 5, "the revocation ended less than 5 s before the token's iat")
+        require_trigger(time.time() < issue_time - 5, "the revocation ended less than 5 s before the token's iat")
         time.sleep(issue_time - time.time() + 1)
         response = cluster.send_request("/v1/state", operator="acme")
         require(response.status in (200, 401), f"the read got {response}")
@@ -53,7 +54,7 @@ def test_revocation_covers_an_unused_token_of_an_outside_issuer_with_a_fast_cloc
         issue_time = int(time.time()) + 20
         cluster.tokens["acme"] = issuer.issue_token("acme", "plans", iat=issue_time)
         cluster.run_command("operator", "revoke-tokens", "acme")
-        require(time.time() < issue_time - 2, "the revocation ended less than 2 s before the token's iat")
+        require_trigger(time.time() < issue_time - 2, "the revocation ended less than 2 s before the token's iat")
         time.sleep(issue_time + 1 - time.time())
         response = cluster.send_request("/v1/state", operator="acme")
         require(response.status in (200, 401), f"the read got {response}")

@@ -2,7 +2,7 @@
 
 from .clocks import AdjustableClock, create_clock_environment
 from .cluster import Cluster
-from .conditions import SetupError, poll_until, require, wait_until
+from .conditions import MissedTriggerError, SetupError, poll_until, require, require_trigger, wait_until
 from .http_api import NO_ANSWER, Response
 from .plans import CELL, Json, create_flight, create_plan, create_window, derive_cell, format_time, get_slot_start
 from .ports import HOST, allocate_port
@@ -17,6 +17,7 @@ __all__ = [
     "AdjustableClock",
     "Cluster",
     "Json",
+    "MissedTriggerError",
     "Response",
     "SetupError",
     "allocate_port",
@@ -30,5 +31,6 @@ __all__ = [
     "get_slot_start",
     "poll_until",
     "require",
+    "require_trigger",
     "wait_until",
 ]

@@ -16,6 +16,15 @@ def require(condition: object, message: str) -> None:
         raise SetupError(message)
 
 
+class MissedTriggerError(SetupError):
+    """The nodes did nothing wrong, but the test missed the timing that it needs. Only this error repeats a test."""
+
+
+def require_trigger(condition: object, message: str) -> None:
+    if not condition:
+        raise MissedTriggerError(message)
+
+
 def poll_until(condition: Callable[[], T], timeout_seconds: float, interval_seconds: float = 0.1) -> T:
     """Returns the first true result of condition, or its last result after timeout_seconds."""
     deadline = time.monotonic() + timeout_seconds

@@ -51,6 +51,8 @@ def test_slow_node_steers_clients_and_hands_off_plans_until_it_is_fast_again():
             # A failover during a pause can move a plan before the node steers any client.
             header = poll_until(lambda: submit_flight(SIBLING) and count_remote_plans() > 0 and read_steering(), 60)
             assert header
+            expected_count = count_remote_plans() + 10
+            assert poll_until(lambda: submit_flight(SIBLING) and count_remote_plans() >= expected_count, 60)
             shares = [share.split("=") for share in header.split(",")]
             nodes = cluster.require_answer("/v1/cluster")["topology"]["nodes"]
             assert {nodes[int(index)]["name"] for index, _ in shares} <= {SIBLING, "region1-0", "region2-0"}

@@ -51,4 +51,7 @@ Its cancellation still needs that shard if the parts arrived in reverse order. T
 
 Since 0.4.0 [a flight is one plan](amend-call.md), which ends the cases of split flights. Test: `AmendmentModelTest.flightInHealthyShardIsAmendedClearedAndCancelledWhileItsFirstShardIsDown`.
 
+A listing of only the successor's own zones was considered for that last second, and not built. It would still wait for any undecided plan that crosses into the failed shard,
+because a successor has no way to inherit a deferred attempt, and under load such a plan is nearly always in flight.
+
 A [provisional suspension](online-addresses.md) now works during the outage. Only the handover remains open, and `test_healthy_shard_decides_when_the_other_fails_in_the_second_after_a_handover` expects it.

@@ -31,6 +31,7 @@ A member with a valid restart record has forgotten nothing. The only schedule in
 | Count one such member as a voter | Loses a plan: a missing member may be stopped just before the statement and restart just after it. |
 | Tell a reboot from a move by a machine id | Images and clones share `/etc/machine-id`, and containers lack it. Reasoned. |
 | Suspend nobody for a refused connection | It would end the second row, but a disk that is lost beside a stopped node would then need `salvage`. [Tried before](bug-majority-waits-for-attestation.md). |
+| Let a node that leaves on SIGTERM hand its own proxy to its peers | Not built. It would end the second row where the missing holder has left, but that node could then no longer resume. |
 | Let proxies expire | Safe only while no clock stops. Reasoned. |
 | Count proxies towards the f + 1 voters if a majority answers | Not built. It can help only an odd group of five or more in which just some missing members are suspended, and a weaker form [lost a plan](recovery.md#options) in the model. |
 

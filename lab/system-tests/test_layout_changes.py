@@ -182,9 +182,14 @@ def test_change_completes_when_the_only_remaining_node_crashes_in_the_handover()
 
 @pytest.mark.slow
 @pytest.mark.parametrize(
-    "attests", [pytest.param(False, marks=pytest.mark.known_bug("unused-disk-needs-attestation")), True]
+    ("restarts", "attests"),
+    [
+        (False, False),
+        pytest.param(True, False, marks=pytest.mark.known_bug("unused-disk-needs-attestation")),
+        (True, True),
+    ],
 )
-def test_new_group_resumes_when_one_node_missed_the_change_and_another_lost_its_disk(attests):
+def test_new_group_resumes_when_one_node_missed_the_change_and_another_lost_its_disk(restarts, attests):
     with Cluster() as cluster:
         cluster.submit_plan(create_flight("before", get_slot_start(3600)))
         cluster.kill_nodes(NODE_C)
@@ -195,9 +200,13 @@ def test_new_group_resumes_when_one_node_missed_the_change_and_another_lost_its_
         cluster.erase_restart_records()
         cluster.launch_nodes(NODE_C)
         time.sleep(15)
+        if restarts:
+            wait_until(lambda: f"voting: {NODE_A}" in str(cluster.read_health(NODE_C)), 90, "A has answered C")
+            cluster.kill_nodes(NODE_C)
+            cluster.launch_nodes(NODE_C)
         cluster.launch_nodes(NODE_B)
         if attests:
-            cluster.wait_until_live(NODE_B)
+            cluster.wait_until_live(NODE_B, NODE_C)
             cluster.run_command("cluster", "attest")
         assert cluster.poll_until_healthy(timeout_seconds=50), cluster.read_health()
 

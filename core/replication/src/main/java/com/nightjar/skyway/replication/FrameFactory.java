@@ -71,6 +71,7 @@ final class FrameFactory {
             member.isContinuous && member.isVersion6Active,
             member.longSilentMask,
             member.absentMask,
+            member.isVersion6Active ? member.firstIncarnationMask : 0,
             member.durableIncarnations[link.peer],
             member.originPosition,
             member.releasedPosition,

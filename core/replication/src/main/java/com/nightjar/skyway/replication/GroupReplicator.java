@@ -462,6 +462,9 @@ final class GroupReplicator implements Replicator {
   private void applyFrame(PeerLink link, Frame frame) {
     PeerReport report = frame.report();
     member.absentMask = MemberMasks.removeMember(member.absentMask, link.peer);
+    if (report.recovery().isWitness()) {
+      member.firstIncarnationMask = MemberMasks.removeMember(member.firstIncarnationMask, link.peer);
+    }
     member.originPosition = Math.max(member.originPosition, report.originPosition());
     frame.offers().forEach(catchUp::acceptOffer);
     if (!writer.isBacklogFull() && !catchUp.isLogFull()) {

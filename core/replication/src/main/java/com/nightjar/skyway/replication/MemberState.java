@@ -100,6 +100,12 @@ final class MemberState {
    */
   int proxyMask;
 
+  /**
+   * The members of which this process, while it voted, knew no incarnation before the present one.
+   * A member leaves the mask once it reports a finished recovery.
+   */
+  int firstIncarnationMask;
+
   /** How far ahead of the clock this member closes its own stream. See {@link WatermarkLead}. */
   long watermarkLeadMicros;
 

@@ -36,6 +36,15 @@ final class PeerGroup {
   /** Adopts a higher incarnation, and forgets the older one's reports and proxy. */
   void raiseIncarnation(int peer, long incarnation) {
     if (incarnation > member.incarnations[peer]) {
+      // A suspension alone has the counter 0.
+      boolean isFirst =
+          member.isVoting
+              && member.incarnations[peer] >>> MemberState.NONCE_BITS == 0
+              && !MemberState.isSuspension(incarnation);
+      member.firstIncarnationMask =
+          isFirst
+              ? MemberMasks.addMember(member.firstIncarnationMask, peer)
+              : MemberMasks.removeMember(member.firstIncarnationMask, peer);
       member.incarnations[peer] = incarnation;
       member.proxyMask = MemberMasks.removeMember(member.proxyMask, peer);
       member.silentMask = MemberMasks.removeMember(member.silentMask, peer);

@@ -10,6 +10,7 @@ import java.util.List;
  * @param isContinuous see {@link MemberState#isContinuous}
  * @param longSilentMask the members that the sender is ready to find absent
  * @param absentMask the members that a majority has found silent for long. See {@link Suspensions}
+ * @param firstIncarnationMask see {@link MemberState#firstIncarnationMask}
  * @param storedIncarnation the recipient's incarnation in the sender's durable log
  * @param lowLagMask the members whose frames arrive on schedule, so that the sender can relay them
  * @param livePeerMask the members that the sender finds fit to lead
@@ -23,6 +24,7 @@ record PeerReport(
     boolean isContinuous,
     int longSilentMask,
     int absentMask,
+    int firstIncarnationMask,
     long storedIncarnation,
     long originPosition,
     long releasedPosition,
@@ -42,6 +44,7 @@ record PeerReport(
         false,
         false,
         false,
+        0,
         0,
         0,
         0,

@@ -188,6 +188,7 @@ final class Recovery {
         && first.report.recovery().hasFirstStartExpired()
             == second.report.recovery().hasFirstStartExpired()
         && first.getAbsentMask(member) == second.getAbsentMask(member)
+        && first.getFirstIncarnationMask(member) == second.getFirstIncarnationMask(member)
         && first.getProxyMask(member) == second.getProxyMask(member);
   }
 

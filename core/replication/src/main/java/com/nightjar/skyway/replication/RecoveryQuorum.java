@@ -8,6 +8,13 @@ import java.util.List;
  */
 final class RecoveryQuorum {
   private final MemberState member;
+
+  /**
+   * The first unused member to vote would be known to f + 1 of the others, and so to one of the
+   * witnesses that complete a majority with the unused members.
+   */
+  private final boolean hasUnusedDiskQuorum;
+
   private int answerMask;
   private int voterMask;
   private int attestedMask;
@@ -27,7 +34,11 @@ final class RecoveryQuorum {
     absentMask = member.absentMask;
     continuousMask = member.isContinuous ? MemberMasks.addMember(0, member.memberIndex) : 0;
     addMember(member.memberIndex, false, member.createRecoveryReport());
+    int firstIncarnationMask = member.isWitnessDurable ? member.firstIncarnationMask : -1;
     for (RecoveryResponse answer : answers) {
+      if (answer.report.recovery().isWitness()) {
+        firstIncarnationMask &= answer.getFirstIncarnationMask(member);
+      }
       addMember(answer.link.peer, answer.report.isVoting(), answer.report.recovery());
       proxyMask |= answer.getProxyMask(member);
       // An absence ends without a new incarnation, so one member's view of it may be outdated.
@@ -41,7 +52,13 @@ final class RecoveryQuorum {
     }
     // Unused disks alone make no first start.
     unusedMask = witnessMask == 0 ? 0 : unusedMask;
-    // Any copy from before a layout change looks unused, and only the operator can rule that out.
+    // Any copy from before a layout change looks unused. The witnesses or the operator rule it out.
+    hasUnusedDiskQuorum =
+        member.isVersion6Active
+            && getMissingMask() == 0
+            && voterMask != 0
+            && Integer.bitCount(witnessMask | (unusedMask & firstIncarnationMask))
+                >= member.majority;
     witnessMask |= unusedMask & attestedMask;
   }
 
@@ -62,6 +79,7 @@ final class RecoveryQuorum {
   boolean isComplete(boolean hasPromise) {
     return hasAttestedQuorum()
         || hasDiskQuorum()
+        || hasUnusedDiskQuorum
         || hasProxyQuorum()
         || (!hasPromise
             && !member.isSuccessor

@@ -47,6 +47,11 @@ final class RecoveryResponse {
     return member.selectCurrentMembers(report.absentMask(), incarnations);
   }
 
+  /** Returns the members whose latest known incarnation is the first that the sender has known. */
+  int getFirstIncarnationMask(MemberState member) {
+    return member.selectCurrentMembers(report.firstIncarnationMask(), incarnations);
+  }
+
   /** Compares the answer with the durable state, and returns whether it is satisfied. */
   boolean refreshSatisfaction(List<StreamReplica> streams, long nowMicros) {
     boolean isSatisfied = streams.stream().allMatch(this::isSatisfiedBy);

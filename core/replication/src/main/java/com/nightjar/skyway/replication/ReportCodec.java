@@ -11,6 +11,7 @@ final class ReportCodec {
   private static final int RESUMED_FLAG = 4;
   private static final int ABSENCES_FLAG = 8;
   private static final int CONTINUOUS_FLAG = 16;
+  private static final int FIRST_INCARNATIONS_FLAG = 32;
 
   // The flags of a recovery report. Its masks are usually empty, and then omitted.
   private static final int WITNESS_FLAG = 1;
@@ -42,9 +43,13 @@ final class ReportCodec {
                 | (report.isLeaving() ? LEAVING_FLAG : 0)
                 | (report.isResumed() ? RESUMED_FLAG : 0)
                 | (report.isContinuous() ? CONTINUOUS_FLAG : 0)
+                | (report.firstIncarnationMask() != 0 ? FIRST_INCARNATIONS_FLAG : 0)
                 | (hasAbsences ? ABSENCES_FLAG : 0)));
     if (hasAbsences) {
       output.putInt(report.longSilentMask()).putInt(report.absentMask());
+    }
+    if (report.firstIncarnationMask() != 0) {
+      output.putInt(report.firstIncarnationMask());
     }
     output.putLong(report.storedIncarnation());
     output.putLong(report.originPosition()).putLong(report.releasedPosition());
@@ -113,6 +118,7 @@ final class ReportCodec {
         (flags & CONTINUOUS_FLAG) != 0,
         hasAbsences ? input.getInt() : 0,
         hasAbsences ? input.getInt() : 0,
+        (flags & FIRST_INCARNATIONS_FLAG) != 0 ? input.getInt() : 0,
         FieldCodec.readUnsigned(input, "storedIncarnation"),
         FieldCodec.readUnsigned(input, "originPosition"),
         FieldCodec.readUnsigned(input, "releasedPosition"),

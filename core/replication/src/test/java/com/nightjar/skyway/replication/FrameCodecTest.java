@@ -106,6 +106,7 @@ class FrameCodecTest {
             true,
             3,
             2,
+            5,
             6,
             7,
             8,

@@ -171,6 +171,7 @@ final class ScriptedMember implements ReplicationEnvironment, ReplicationListene
             false,
             0,
             0,
+            0,
             incarnations[0],
             peerOriginPosition,
             0,

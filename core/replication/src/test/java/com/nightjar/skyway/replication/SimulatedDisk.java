@@ -26,6 +26,9 @@ final class SimulatedDisk {
   /** The disk holds data that was set aside as corrupt. */
   boolean hasLostData;
 
+  /** See {@link Replicator#markUnused}. */
+  boolean isUnused;
+
   private final ArrayDeque<StoredRecord> unsyncedRecords = new ArrayDeque<>();
   private final Set<Long> durableIds = new HashSet<>();
   private long nextSequence = 1;
@@ -81,6 +84,7 @@ final class SimulatedDisk {
     copy.records.addAll(records);
     copy.durableIds.addAll(durableIds);
     copy.nextSequence = nextSequence;
+    copy.isUnused = isUnused;
     copy.store.putAll(storeSource.store);
     copy.storedPosition = storeSource.storedPosition;
     return copy;

@@ -78,6 +78,9 @@ final class SimulatedMember implements ReplicationEnvironment {
     if (disk.hasLostData) {
       replicator.markDataLost();
     }
+    if (disk.isUnused) {
+      replicator.markUnused();
+    }
     if (hasRebooted.getAsBoolean()) {
       restartRecord = RestartRecord.NONE;
     }

@@ -21,13 +21,14 @@ These are the lasting-fault runs of seeds 70000001 to 70002000. A seed with seve
 
 ## Options
 
-A member with a valid restart record has forgotten nothing. The only schedule in which it must not vote is that a copy of its disk was attested on another machine.
+A member with a valid restart record has forgotten nothing. It must not vote only if another machine has replaced it. A majority of voting or resumed members rules out an ordinary recovery, as before. The options concern an attestation.
 
 | option | result |
 |---|---|
-| **Resume beside one voter** | Chosen. The absence predates the [pause fence](pause-fence.md), which already makes every voter know of an attestation. A paused process has used this rule since then. |
+| **That majority needs one voter, and no absence** | Chosen. The absence predates the [pause fence](pause-fence.md), which already makes every voter know of an attestation. A paused process has used this rule since then. |
 | Resume with any m resumed members | Loses a plan when an earlier machine restarts beside a missing member. The statement of `attest` excludes that, but the nodes have protected against it so far. |
-| **Resume with f + 1 members that no restart or pause has interrupted for 10 s** | Chosen. An attestation counts only 10 s after its process started, so an earlier machine is never among them. The record gets a heartbeat. |
+| **Or it has m members that no restart or pause has interrupted for 10 s** | Chosen. An attestation counts only 10 s after its process started, so an earlier machine is never among them. The record gets a heartbeat. |
+| One voter without that majority, or f + 1 continuous members | Landed, and [lost a plan](bug-earlier-process-helps-empty-disk.md) in even groups. |
 | Count one such member as a voter | Loses a plan: a missing member may be stopped just before the statement and restart just after it. |
 | Tell a reboot from a move by a machine id | Images and clones share `/etc/machine-id`, and containers lack it. Reasoned. |
 | Suspend nobody for a refused connection | It would end the second row, but a disk that is lost beside a stopped node would then need `salvage`. [Tried before](bug-majority-waits-for-attestation.md). |
@@ -55,15 +56,15 @@ The absence prevented that, unless the attested members had been silent for 30 s
 
 ## Checks
 
-`MoveSchedule` moves up to f members of a bare majority, attests it, commits, and returns the earlier machines beside the missing members. Each of these variants fails it with `watermark superset is violated`, among 30 seeds of 3 members, 30 of 5 and 6 of 12:
+`MoveSchedule` moves up to f members of a bare majority, attests it, commits, and returns the earlier machines beside the missing members. Each of these variants fails it with `watermark superset is violated`, among 30 seeds of 3 members, 30 of 5 and 6 of 12. They were planted in the version with f + 1:
 
-- f continuous members instead of f + 1
+- f continuous members
 - any m resumed members
 - a limit of 12 s for a restart
 - a pause that does not end the continuity
 - a heartbeat from a process that is not continuous
 
-The C++ model has neither rule.
+The variant with f + 1 fails it since it also replaces a member by an empty disk. The C++ model has neither rule.
 
 ## Cost
 

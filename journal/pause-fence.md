@@ -13,7 +13,7 @@
 | A paused process recovers as after a reboot | Not built. With one of three nodes down, every long pause would need an operator. |
 | A paused process resumes, and needs one voter | Chosen. |
 
-**Rule.** A process that finds 10 s between two of its steps stops voting before it handles a frame, takes the next incarnation, and withholds its proxies until it votes again. One voter's answer lets it vote again, as does any other quorum.
+**Rule.** A process that finds 10 s between two of its steps stops voting before it handles a frame, takes the next incarnation, and withholds its proxies until it votes again. One voter's answer lets it vote again, as does any other quorum. [An even group needs more](bug-earlier-process-helps-empty-disk.md).
 So does a majority of paused processes, after 2 s in which every reachable peer can supersede them.
 An attestation counts once the attested process has run for 10 s, so an earlier process that has been paused since the copy has been paused for that long.
 

@@ -463,7 +463,8 @@ final class GroupReplicator implements Replicator {
     PeerReport report = frame.report();
     member.absentMask = MemberMasks.removeMember(member.absentMask, link.peer);
     if (report.recovery().isWitness()) {
-      member.firstIncarnationMask = MemberMasks.removeMember(member.firstIncarnationMask, link.peer);
+      member.firstIncarnationMask =
+          MemberMasks.removeMember(member.firstIncarnationMask, link.peer);
     }
     member.originPosition = Math.max(member.originPosition, report.originPosition());
     frame.offers().forEach(catchUp::acceptOffer);

@@ -70,9 +70,14 @@ final class RecoveryQuorum {
   /**
    * Returns whether this member was only paused, and a voter has answered. After an attestation,
    * every voter knows the incarnations that supersede the earlier processes.
+   *
+   * <p>A recovery may still have superseded this process. As a voter it is harmless only in an odd
+   * group, where the f + 1 voters of any later recovery include one that knows its successor.
    */
   boolean hasVoterAfterPause() {
-    return member.wasPausedAsVoter && voterMask != 0;
+    return member.wasPausedAsVoter
+        && voterMask != 0
+        && (member.memberCount % 2 == 1 || !member.isVersion6Active || hasResumedMajority());
   }
 
   /** Returns whether any rule holds. All but {@link #hasVoterQuorum} need confirmed answers. */
@@ -90,26 +95,25 @@ final class RecoveryQuorum {
   }
 
   /**
-   * Returns whether this member has resumed, and the answers rule out that an attestation has
-   * replaced its machine. Every voter would know of one. So would one of f + 1 continuous members,
-   * because an attested member's earlier machine is not continuous. A majority that was only paused
-   * needs neither, because none of its processes has stopped.
+   * Returns whether this member has resumed, and the answers rule out that another machine has
+   * replaced it. A majority of voting or resumed members would know of a recovery. Of an
+   * attestation, any voter would know, and so would a continuous majority, because an attested
+   * member's earlier machine is not continuous. A majority that was only paused needs neither,
+   * because none of its processes has stopped.
    */
   boolean hasResumedQuorum() {
+    // The stricter rule of release 0.4.0 is the only use of absences.
     boolean isAttestationExcluded =
         member.isVersion6Active
-            ? voterMask != 0 || Integer.bitCount(continuousMask) > member.getFaultLimit()
-            : hasVersion5ResumedMajority();
+            ? voterMask != 0 || Integer.bitCount(continuousMask) >= member.majority
+            : voterMask != 0 && (getMissingMask() & ~(absentMask | proxyMask)) == 0;
     return member.isResumed
-        && (isAttestationExcluded
+        && ((isAttestationExcluded && hasResumedMajority())
             || (member.wasPausedAsVoter && Integer.bitCount(pausedMask) >= member.majority));
   }
 
-  /** The stricter rule of release 0.4.0, which is the only use of absences. */
-  private boolean hasVersion5ResumedMajority() {
-    return voterMask != 0
-        && (getMissingMask() & ~(absentMask | proxyMask)) == 0
-        && 1 + Integer.bitCount(voterMask | resumedMask) >= member.majority;
+  private boolean hasResumedMajority() {
+    return 1 + Integer.bitCount(voterMask | resumedMask) >= member.majority;
   }
 
   boolean hasFirstStartExpired() {

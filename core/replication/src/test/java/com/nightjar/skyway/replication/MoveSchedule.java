@@ -2,6 +2,7 @@ package com.nightjar.skyway.replication;
 
 import static com.nightjar.skyway.replication.RecoverySteps.commitEntry;
 import static com.nightjar.skyway.replication.RecoverySteps.moveMember;
+import static com.nightjar.skyway.replication.RecoverySteps.replaceMachine;
 import static com.nightjar.skyway.replication.SimulatedGroup.SECOND_MICROS;
 
 import java.util.ArrayList;
@@ -21,16 +22,22 @@ final class MoveSchedule {
   private final List<SimulatedMember> unmoved;
   private final List<SimulatedMember> missing;
 
+  /** In an even group, a member with a new machine and an empty disk can complete the majority. */
+  private final List<SimulatedMember> replaced;
+
   MoveSchedule(SimulatedGroup group) {
     this.group = group;
     random = group.random;
     List<SimulatedMember> members = new ArrayList<>(group.members);
     Collections.shuffle(members, random);
     int majority = members.size() / 2 + 1;
-    int movedCount = 1 + random.nextInt(members.size() - majority);
+    int faultLimit = members.size() - majority;
+    int replacedCount = members.size() % 2 == 0 ? random.nextInt(2) : 0;
+    int movedCount = 1 + random.nextInt(faultLimit - replacedCount);
     earlier = members.subList(0, movedCount);
-    unmoved = members.subList(movedCount, majority);
-    missing = members.subList(majority, members.size());
+    unmoved = members.subList(movedCount, majority - replacedCount);
+    replaced = members.subList(majority - replacedCount, majority);
+    missing = members.subList(majority - replacedCount, members.size());
   }
 
   void runSchedule() {
@@ -42,12 +49,13 @@ final class MoveSchedule {
     restartSomeMembers(group.members);
     group.runFor(random.nextLong(4 * SECOND_MICROS));
 
-    List<SimulatedMember> moved = moveMembers();
+    List<SimulatedMember> moved = new ArrayList<>(moveMembers());
     attestAndCommit(moved);
     moved.forEach(SimulatedMember::crashProcess);
     returnEarlierMachines();
 
     earlier.forEach(SimulatedMember::crashProcess);
+    replaced.forEach(SimulatedMember::crashProcess);
     moved.forEach(member -> group.members.set(member.index, member));
     group.network.healLinks();
     group.startAllMembers();
@@ -76,6 +84,10 @@ final class MoveSchedule {
         member.attestMember(OperatorStatement.CurrentDisk::new);
       }
     }
+    for (SimulatedMember member : replaced) {
+      group.network.healLinks();
+      moved.add(replaceMachine(group, member));
+    }
     group.waitUntilAllCanAppend();
     commitEntry(group, moved.getFirst());
   }
@@ -85,9 +97,9 @@ final class MoveSchedule {
     // The frames in flight would supersede the earlier processes.
     group.runFor(SECOND_MICROS / 2);
     group.network.healLinks();
-    earlier.forEach(member -> group.members.set(member.index, member));
     List<SimulatedMember> returning = new ArrayList<>(earlier);
     returning.addAll(missing);
+    returning.forEach(member -> group.members.set(member.index, member));
     for (SimulatedMember member : returning) {
       if (member.isRunning()) {
         member.endPause();

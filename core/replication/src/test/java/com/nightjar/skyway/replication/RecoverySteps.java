@@ -59,6 +59,14 @@ final class RecoverySteps {
     return moved;
   }
 
+  /** Starts the member on a new machine with an empty disk, which gets its frames. */
+  static SimulatedMember replaceMachine(SimulatedGroup group, SimulatedMember earlier) {
+    SimulatedMember replacement = new SimulatedMember(group, earlier.index);
+    group.members.set(earlier.index, replacement);
+    replacement.startProcess();
+    return replacement;
+  }
+
   static SimulatedDisk copyDisk(SimulatedMember member) {
     return member.disk.copyWithStore(member.disk);
   }

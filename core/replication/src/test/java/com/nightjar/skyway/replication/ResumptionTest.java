@@ -66,15 +66,15 @@ class ResumptionTest {
     sized.verifyConvergence();
   }
 
-  /** The resumed members are no majority, but as voters they let the rebooted one recover. */
+  /** One of the resumed members may be an earlier machine. See {@link ReplacementSchedule}. */
   @Test
-  void resumesBesideOneVoterAndRebootedMember() {
+  void waitsIfMajorityNeedsRebootedMember() {
     SimulatedGroup sized = startGroup(12);
     sized.members.subList(1, 12).forEach(SimulatedMember::crashProcess);
     sized.runFor(2 * Resumption.MAX_PAUSE_MICROS);
     sized.getMember(1).hasRebooted = () -> true;
     sized.members.subList(1, 7).forEach(SimulatedMember::startProcess);
-    sized.verifyConvergence();
+    requireWaiting(sized, sized.members.subList(1, 7), "skyway cluster attest");
   }
 
   /** Each stall ends the bare majority for a moment. */
@@ -92,12 +92,11 @@ class ResumptionTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"3, 0", "5, 0", "4, 1", "12, 0", "12, 1"})
-  void resumesWithoutVoterAfterShortFullStop(int memberCount, int rebootCount) {
+  @ValueSource(ints = {3, 4, 5, 12})
+  void resumesWithoutVoterAfterShortFullStop(int memberCount) {
     SimulatedGroup sized = startGroup(memberCount);
     sized.members.forEach(SimulatedMember::crashProcess);
     sized.runFor(9 * SECOND_MICROS);
-    sized.members.subList(0, rebootCount).forEach(member -> member.hasRebooted = () -> true);
     sized.members.subList(0, memberCount / 2 + 1).forEach(SimulatedMember::startProcess);
     sized.verifyConvergence();
   }

@@ -21,7 +21,7 @@ final class RecoveryExemptions {
   /** The 10 s that end a member's continuity, less the intervals of heartbeats and reports. */
   private static final long INTERRUPTION_MICROS = 9_700_000;
 
-  /** Why at most f nodes of a majority can prove that they have forgotten nothing. */
+  /** Why no majority of the nodes can prove that they have forgotten nothing. */
   enum Reason {
     REBOOT_OR_NEW_DISK,
     SUSPENSION,
@@ -66,26 +66,25 @@ final class RecoveryExemptions {
 
   /** Returns why {@code nodes}, of which at most f vote, may wait for {@code missingNodes}. */
   Optional<Reason> findReason(List<SimulatedNode> nodes, List<SimulatedNode> missingNodes) {
-    int memberCount = nodes.size() + missingNodes.size();
-    int faultLimit = (memberCount - 1) / 2;
+    int majority = (nodes.size() + missingNodes.size()) / 2 + 1;
     List<SimulatedNode> currentNodes = selectNodes(nodes, this::hasVotedInThisBoot);
     List<SimulatedNode> resumedNodes = selectNodes(currentNodes, node -> !isSuspended(node));
     boolean hasVoter = nodes.stream().anyMatch(SimulatedNode::isVoting);
-    if (currentNodes.size() <= faultLimit) {
+    if (currentNodes.size() < majority) {
       return Optional.of(Reason.REBOOT_OR_NEW_DISK);
     }
-    if (resumedNodes.size() <= faultLimit) {
+    if (resumedNodes.size() < majority) {
       return Optional.of(Reason.SUSPENSION);
     }
     if (cluster.getVersion().compareTo(ClusterVersion.V6) < 0) {
       int count = selectNodes(resumedNodes, node -> !hasCrashedEarly(node, missingNodes)).size();
-      return Optional.of(Reason.VERSION_5).filter(_ -> !hasVoter || count <= memberCount / 2);
+      return Optional.of(Reason.VERSION_5).filter(_ -> !hasVoter || count < majority);
     }
     boolean canResume =
         hasVoter
             || selectNodes(resumedNodes, node -> !getHistory(node).wasInterrupted).size()
-                > faultLimit
-            || selectNodes(resumedNodes, this::hasVotedInThisProcess).size() > memberCount / 2;
+                >= majority
+            || selectNodes(resumedNodes, this::hasVotedInThisProcess).size() >= majority;
     return Optional.of(Reason.INTERRUPTION_WITHOUT_VOTER).filter(_ -> !canResume);
   }
 

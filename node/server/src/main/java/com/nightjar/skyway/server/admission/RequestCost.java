@@ -74,7 +74,7 @@ public final class RequestCost {
   }
 
   /** Returns the part of {@code cost} above that of the largest ordinary plan. */
-  public static double getExcess(double cost) {
+  static double getExcess(double cost) {
     return Math.max(0, cost - MAX_ORDINARY_COST);
   }
 

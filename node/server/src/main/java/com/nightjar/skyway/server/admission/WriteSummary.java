@@ -38,9 +38,30 @@ public final class WriteSummary {
       summary.readFields(parser, /* isReservation= */ false);
       return summary;
     } catch (IOException | RequestException _) {
-      return new WriteSummary(
-          /* hasTarget= */ false, /* isEmergency= */ false, /* isIntervention= */ false);
+      return createEmpty();
     }
+  }
+
+  /** Returns whether the body is a batch of only urgent flights, so that none gains by another. */
+  public static boolean isUrgentBatch(byte[] body, int length, Instant now) {
+    try (JsonParser parser = JSON.createParser(body, 0, length)) {
+      parser.nextToken();
+      boolean isUrgent =
+          "flights".equals(parser.nextFieldName()) && parser.nextToken() == JsonToken.START_ARRAY;
+      while (isUrgent && parser.nextToken() == JsonToken.START_OBJECT) {
+        WriteSummary summary = createEmpty();
+        summary.readFields(parser, /* isReservation= */ false);
+        isUrgent = summary.isUrgent(now);
+      }
+      return isUrgent;
+    } catch (IOException | RequestException _) {
+      return false;
+    }
+  }
+
+  private static WriteSummary createEmpty() {
+    return new WriteSummary(
+        /* hasTarget= */ false, /* isEmergency= */ false, /* isIntervention= */ false);
   }
 
   /** Adds a reservation, or coordinates. A route without an end is taken to be short. */

@@ -75,7 +75,7 @@ public final class DryRunService {
   private CompletableFuture<CheckAnswer> runDryRun(
       RequestContext context, Plan plan, Query.DryRun dryRun) {
     return plans
-        .runDryRun(context, dryRun)
+        .runDryRun(context, plan, dryRun)
         .thenCompose(result ->
             disclosure
                 .redactVerdict(context, result.value(), result.through())

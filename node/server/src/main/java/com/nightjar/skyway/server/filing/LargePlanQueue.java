@@ -21,12 +21,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class LargePlanQueue {
   /** About 50 ms of one deciding thread. A plan of a higher cost has the window to itself. */
-  private static final double MAX_OPEN_COST = 4_000;
-
-  /** A plan without a verdict by then waits for another plan, and not for a thread. */
-  private static final Duration OPEN_TIMEOUT = Duration.ofSeconds(1);
-
-  private static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(8);
+  static final double MAX_OPEN_COST = 4_000;
 
   private record Entry(
       double cost, long arrivalNanos, CompletableFuture<Boolean> turn, CompletableFuture<?> end) {}
@@ -43,10 +38,7 @@ final class LargePlanQueue {
   private double openCost;
   private int openCount;
 
-  LargePlanQueue() {
-    this(OPEN_TIMEOUT, QUEUE_TIMEOUT);
-  }
-
+  /** A plan leaves the window after {@code openTimeout}, even without a verdict. */
   LargePlanQueue(Duration openTimeout, Duration queueTimeout) {
     this.openTimeout = openTimeout;
     this.queueTimeout = queueTimeout;

@@ -91,7 +91,12 @@ public final class FlightBatch {
 
   private CompletableFuture<Boolean> convertFlight(Supplier<FlightRequest> request) {
     FlightService flights = services.flights();
-    conversions.add(flights.runConversion(context, () -> flights.convertRequest(request.get())));
+    // If the batches of an overload took turns, none would finish before its timeout.
+    conversions.add(
+        flights.runConversion(
+            context,
+            /* isContinuation= */ !conversions.isEmpty(),
+            () -> flights.convertRequest(request.get())));
     return conversions
         .getLast()
         .handle((flight, _) -> {

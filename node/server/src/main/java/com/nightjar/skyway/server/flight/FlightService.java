@@ -87,10 +87,15 @@ public final class FlightService {
 
   /** Runs {@code conversion} on a worker, in the caller's share of the scheduler. */
   public <T> CompletableFuture<T> runConversion(RequestContext context, Supplier<T> conversion) {
+    return runConversion(context, /* isContinuation= */ false, conversion);
+  }
+
+  <T> CompletableFuture<T> runConversion(
+      RequestContext context, boolean isContinuation, Supplier<T> conversion) {
     AtomicLong costNanos = new AtomicLong();
     return scheduler.runStep(
         context.account(),
-        /* isContinuation= */ false,
+        isContinuation,
         () ->
             CompletableFuture.supplyAsync(
                 () -> {

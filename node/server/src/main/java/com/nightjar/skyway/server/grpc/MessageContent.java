@@ -36,6 +36,9 @@ record MessageContent(Message message, boolean isSubmission) implements RequestC
                   flight.getCoordinates(),
                   flight.getStart(),
                   flight.getEnd());
+      case SkywayProto.FlightBatchRequest batch ->
+          batch.getFlightsList().stream()
+              .allMatch(flight -> new MessageContent(flight, isSubmission).isUrgent());
       case SkywayProto.AmendRequest amend ->
           isUrgentWrite(
               new WriteSummary(

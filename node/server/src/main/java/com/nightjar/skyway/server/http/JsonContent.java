@@ -28,6 +28,8 @@ record JsonContent(Request request) implements RequestContent {
       case GET_CLEARANCE, CLOSE_AREA -> true;
       case AMEND_PLAN -> isUrgentWrite(/* isAmendment= */ true);
       case SUBMIT_PLAN, SUBMIT_FLIGHT -> mayBeUrgent() && isUrgentWrite(/* isAmendment= */ false);
+      case SUBMIT_FLIGHTS ->
+          WriteSummary.isUrgentBatch(request.body().array(), getByteCount(), Instant.now());
       default -> false;
     };
   }

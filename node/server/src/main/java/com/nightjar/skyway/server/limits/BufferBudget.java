@@ -39,6 +39,9 @@ public final class BufferBudget {
   private final MemoryBudget requests = new MemoryBudget("request bodies", MAX_REQUEST_BYTES);
   private final SharedQuota expansionQuota =
       SharedQuota.createWithReserve("bytes of cells under requests' H3 parents", MAX_REQUEST_BYTES);
+  private final SharedQuota urgentExpansionQuota =
+      SharedQuota.createWithReserve(
+          "bytes of cells under urgent requests' H3 parents", MAX_REQUEST_BYTES / 2);
   private final SharedQuota windowQuota =
       SharedQuota.createWithReserve(
           "bytes of flow-control windows of SubmitPlans calls", 256L << 20);
@@ -67,8 +70,9 @@ public final class BufferBudget {
   }
 
   /** Reserves expanded cells. Returns the action that releases them, to be run once. */
-  public Runnable reserveExpansion(String account, long cellCount) {
-    return expansionQuota.reserveAmount(account, Long.BYTES * cellCount);
+  public Runnable reserveExpansion(String account, long cellCount, boolean isUrgent) {
+    return (isUrgent ? urgentExpansionQuota : expansionQuota)
+        .reserveAmount(account, Long.BYTES * cellCount);
   }
 
   /** Returns the action that releases the reservation, or null if the window must stay small. */

@@ -226,7 +226,8 @@ public record ApiServices(
     Queue<Runnable> releases = new ConcurrentLinkedQueue<>();
     LongConsumer chargeExpansion =
         cellCount -> {
-          releases.add(bufferBudget.reserveExpansion(context.account(), cellCount));
+          releases.add(
+              bufferBudget.reserveExpansion(context.account(), cellCount, context.isUrgent()));
           admission.chargeExpansion(context.caller(), cellCount, isSubmission, context.isUrgent());
         };
     long queuedNanos = System.nanoTime();

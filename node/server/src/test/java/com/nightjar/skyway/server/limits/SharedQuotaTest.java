@@ -32,4 +32,15 @@ final class SharedQuotaTest {
             RequestException.class,
             error -> assertThat(error.getCode()).isEqualTo(ErrorCode.OVERLOADED));
   }
+
+  @Test
+  void admitsSmallAccountBeyondLimitWithExtraReserve() {
+    SharedQuota feeds = SharedQuota.createWithExtraReserve("feeds", 2000);
+    var _ = feeds.reserveAmount("first", 1000);
+    var _ = feeds.reserveAmount("second", 990);
+    var _ = feeds.reserveAmount("second", 10);
+
+    assertThat(feeds.tryReserveAmount("small", 15, 0)).isNotNull();
+    assertThat(feeds.tryReserveAmount("small", 1, 0)).isNull();
+  }
 }

@@ -141,6 +141,25 @@ final class ReplicaCallsTest {
         .hasMessageContaining("one operator may have half");
   }
 
+  @Test
+  void endsScanWhoseClientHasLeft() {
+    BufferBudget.Lease lease = new BufferBudget().createLease();
+    ReplicaCalls calls =
+        createCalls(query -> {
+          lease.close();
+          return new ReadResult<>(9, new PlanPage(List.of(), ((Query.Listing) query).after() + 1));
+        });
+
+    CompletableFuture<Boolean> scan =
+        calls.scanListing(
+            new RequestContext(Caller.UNRESTRICTED, 0, thread, 0, lease, null),
+            new Query.Listing(0, 10),
+            ReadBound.NONE,
+            _ -> true);
+
+    assertThatThrownBy(scan::join).hasMessageContaining("the client has closed the request");
+  }
+
   private static ReadResult<PlanPage> createPage(DecidedPlan plan, boolean isStale) {
     return new ReadResult<>(9, new PlanPage(List.of(new PlanRecord(plan, null)), 9), isStale, 0);
   }

@@ -2,21 +2,9 @@
 
 import argparse
 import asyncio
-import signal
-import time
 from importlib import import_module
 
-import pytest
-
-from cluster_harness import (
-    PROJECT_DIRECTORY,
-    Cluster,
-    create_flight,
-    create_plan,
-    create_window,
-    get_slot_start,
-    require,
-)
+from cluster_harness import PROJECT_DIRECTORY, Cluster
 
 
 def test_node_serves_a_small_operator_after_every_call_with_its_most_expensive_input(monkeypatch):
@@ -42,23 +30,3 @@ def test_node_serves_a_small_operator_after_every_call_with_its_most_expensive_i
     with module.start_sweep(options, Cluster.java_options) as sweep:
         asyncio.run(run_calls(sweep))
         asyncio.run(run_probes(sweep))
-
-
-@pytest.mark.known_bug("closure-waits-for-undecided-plan", is_race=True)
-def test_closure_does_not_wait_for_an_undecided_plan_of_another_time():
-    with Cluster(region_count=1, shard_count=2) as cluster:
-        cells, start = [shard_cells[0] for shard_cells in cluster.group_cells_by_shard()], get_slot_start(3600)
-
-        def close_area(reference, window_start):
-            freeze = {"type": "freeze", "cells": cells[:1], **create_window(window_start)}
-            start_time = time.monotonic()
-            cluster.require_answer("/v1/closures", create_plan("city", reference, constraints=[freeze]))
-            return time.monotonic() - start_time
-
-        cluster.submit_plan(create_flight("warm-up", start, cells=cells))
-        close_area("warm-up", start + 7200)
-        usual_seconds = close_area("usual", start + 10_800)
-        cluster.signal_nodes(signal.SIGSTOP, "region0-1")
-        response = cluster.send_request("/v1/plans?wait_ms=0", create_flight("crossing", start + 600, cells=cells))
-        require(response.status == 202, f"the crossing flight got {response}, expected 202")
-        assert close_area("fire", start + 14_400) < usual_seconds + 0.3

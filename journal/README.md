@@ -32,6 +32,7 @@ The two `recovery-model-*.patch` files are separate changes to the C++ model of 
 | | [congestion-control](congestion-control.md) | How does TCP keep its rate under loss? |
 | | [overload-control](overload-control.md) | When does a node refuse plans, and whose? |
 | | [early-refusal](early-refusal.md) | How does an overload end with its cause? |
+| | [charged-work](charged-work.md) | How is each request's work charged to its operator, and what goes first? |
 | | [conflict-workloads](conflict-workloads.md) | Do the heavy workloads hold at 40,000 operations/s? |
 | | [input-backlog](input-backlog.md) | When should a saturated API refuse, and when leave requests in its sockets? |
 | | [large-plan-bursts](large-plan-bursts.md) | Why was one operator's burst refused, or not answered in time? |

@@ -120,7 +120,6 @@ No run had a refusal or a retry. The tests of gRPC's flow control and of batches
   In the model, urgent requests miss by the queue that builds before the first reaction.
 - Cancellations were urgent in the twelve-region runs, with a timeout of 1 s, which may explain their p99. They are now ordinary, which was not measured with twelve regions. A timeout of 250 ms refused urgent requests in the model.
 - A surge in one small area, or a failover during a general overload, looks like early retries, and its refusals are delayed.
-- A flight that was booked to begin now counts as in the air, whatever it is amended to.
 - A surge in a node's first 3 s of load is queued for 2.5 s. One operator's lasting excess is refused at arrival, but its accepted requests wait about 7 s.
 
 ## Details as built

@@ -4,8 +4,6 @@ Independent testers (models) reproduced these on real processes. Lost data, wron
 
 | report | what goes wrong | cause |
 |---|---|---|
-| limits 6 | Emergencies and closures wait 11 to 13 s behind their operator's bookings | `ReadScheduler` has one queue for each operator, without priorities |
-| limits 7 | Eight operators' large caps get a small operator refused | `FairQueue` takes a cap's whole cost from the node's bucket |
 | limits 9 | One plan of 950 kB on links of 5 Mbit/s costs the majority | An entry is never split, and reports wait behind it |
 
 ## Leads on the fixes of 0.5.0
@@ -18,4 +16,4 @@ Independent testers (models) read these, and nobody has run them. [The zones](bu
 - A failed `--adopt` leaves placeholders of lost changes, which `StoreSource.isFromAdoption` does not filter.
 - An archive writes its stubs before it frees space, and `reshard` drops provisional suspensions.
 - Under log writes of 3 s, `config token-keys` once timed out in a read between its steps. That was seen, not read.
-- No test expects the refusal of a flight with two height references, and the periodic tasks of `ApiServices` and `UsageService` can stop silently.
+- No test expects the refusal of a flight with two height references.

@@ -125,7 +125,7 @@ class Operator:
 
     def create_route(self, length_degrees: float, **fields: object) -> Json:
         """A route in an area without other plans, whose units exclude it."""
-        points = [[-110 + length_degrees * step / 50, 40 + 0.01 * (step % 2)] for step in range(51)]
+        points = [[-110 + length_degrees * step / 50, 40 + length_degrees / 400 * (step % 2)] for step in range(51)]
         return {
             "plan": create_plan(self.name, create_reference(), units=5, **fields),
             "coordinates": {"type": "LineString", "coordinates": points},
@@ -199,7 +199,7 @@ CALLS: dict[str, Callable[[Operator], Awaitable[object]]] = {
     "submit_emergency_flight": lambda o: o.send_request("/v1/flights", o.create_route(4, emergency=True)),
     "submit_delayed": lambda o: o.send_request("/v1/flights?max_delay_seconds=3600", {"plan": o.create_survey()}),
     "submit_batch": lambda o: o.send_request(
-        "/v1/flights/batch", {"flights": [o.create_route(0.1) for _ in range(256)]}
+        "/v1/flights/batch", {"flights": [o.create_route(0.02) for _ in range(256)]}
     ),
     "convert": lambda o: o.send_request("/v1/flights/convert", o.create_route(4)),
     "check_cells": lambda o: o.send_request("/v1/plans/check", o.create_survey()),

@@ -16,8 +16,10 @@ import com.nightjar.skyway.replica.ResponseHandler;
 import com.nightjar.skyway.replica.ResponseHandlers;
 import com.nightjar.skyway.replica.message.PartitionRequest;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +42,9 @@ final class CoreInspector {
   private final WorkerResources resources;
   private final LongSupplier clock;
   private final SequencedMap<PlanId, Member> memberById = new LinkedHashMap<>();
+
+  /** For the first id of each batch that is being read, the inspections that need it too. */
+  private final Map<PlanId, List<Inspection>> followersByFirstId = new HashMap<>();
 
   /** {@code clock} gives the monotonic time in microseconds. */
   CoreInspector(
@@ -95,6 +100,13 @@ final class CoreInspector {
     void readNextBatch() {
       List<PlanId> batch = new ArrayList<>();
       while (nextIndex < core.size() && batch.size() < BatchedLookup.BATCH_SIZE) {
+        if (isCached()
+            && batch.isEmpty()
+            && followersByFirstId.get(core.get(nextIndex)) instanceof List<Inspection> followers
+            && clock.getAsLong() <= deadlineMicros) {
+          followers.add(this);
+          return;
+        }
         PlanId id = core.get(nextIndex++);
         if (isCached() && memberById.get(id) instanceof Member member) {
           addMember(member);
@@ -107,9 +119,27 @@ final class CoreInspector {
       } else if (clock.getAsLong() > deadlineMicros) {
         omitVerdict();
       } else {
+        if (isCached()) {
+          followersByFirstId.putIfAbsent(batch.getFirst(), new ArrayList<>());
+        }
         ResponseHandler<Member> batchHandler =
-            ResponseHandlers.createJoiningHandler(batch.size(), this::addBatch, _ -> omitVerdict());
+            ResponseHandlers.createJoiningHandler(
+                batch.size(),
+                members -> {
+                  resumeFollowers(batch.getFirst());
+                  addBatch(members);
+                },
+                _ -> {
+                  resumeFollowers(batch.getFirst());
+                  omitVerdict();
+                });
         batch.forEach(id -> readMember(id, ReadBound.NONE, answer.position(), batchHandler));
+      }
+    }
+
+    private void resumeFollowers(PlanId firstId) {
+      if (isCached() && followersByFirstId.remove(firstId) instanceof List<Inspection> followers) {
+        followers.forEach(follower -> resources.tasks().addTask(follower::readNextBatch));
       }
     }
 

@@ -87,6 +87,8 @@ final class CoordinatorTest implements NodeEnvironment, PartitionService {
   private final List<String> submittedOperators = new ArrayList<>();
   private long nowMicros = START_MICROS;
   private long expiryMicros = -1;
+  private final List<Runnable> laterAnswers = new ArrayList<>();
+  private boolean answersLater;
   private int readCount;
   private int failedPartition = -1;
   private Acknowledgement acknowledgement;
@@ -173,6 +175,28 @@ final class CoordinatorTest implements NodeEnvironment, PartitionService {
     assertThat(results)
         .map(result -> ((Acknowledgement) result).otherOperatorFlights())
         .containsExactly(core.subList(1000, 2000), core.subList(0, 1000));
+  }
+
+  @Test
+  void sharesReadsOfLargeCoreAmongConcurrentExclusions() {
+    List<PlanId> core = prepareExclusion(2000, 0);
+    answersLater = true;
+
+    for (int index = 0; index < 50; index++) {
+      submitPlan(createFlight("acme", "late-" + index, CellSet.of(CELL)).plan().decodePlan(), 0);
+    }
+    for (int step = 0; step < 200; step++) {
+      while (!laterAnswers.isEmpty()) {
+        laterAnswers.removeFirst().run();
+      }
+      runSteps(1, 1000);
+    }
+
+    assertThat(readCount).isEqualTo(2000);
+    assertThat(results)
+        .hasSize(50)
+        .map(result -> ((Acknowledgement) result).otherOperatorFlights())
+        .containsOnly(core.subList(1000, 2000));
   }
 
   @Test
@@ -461,7 +485,11 @@ final class CoordinatorTest implements NodeEnvironment, PartitionService {
       handler.onError(error);
       return;
     }
-    handler.onResult(result);
+    if (answersLater) {
+      laterAnswers.add(() -> handler.onResult(result));
+    } else {
+      handler.onResult(result);
+    }
   }
 
   @Override

@@ -9,7 +9,7 @@ An independent tester (a model) let eight operators each file 5 noise caps of 47
 
 **Fix.** The debt of costly requests delays only their own operators, and [a window](charged-work.md) bounds the costly plans without a verdict.
 
-**Result.** RESULT7
+**Result.** In single runs of the tester's script, the small operator had 47 of 200 plans admitted before the fix, and all after it. The others had 264 and 205 of their 1,000 caps admitted.
 
 **Test.** `AdmissionPolicyTest.startsSmallOperatorAtOnceBesideOperatorsWithLargePlans` and `LargePlanQueueTest`.
 

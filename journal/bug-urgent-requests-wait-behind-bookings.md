@@ -10,7 +10,7 @@ A reviewer had read the opposite fault: a flight that was booked to begin now ga
 
 **Fix.** [One definition](charged-work.md), `PlanPriority`, and a second account for each operator's urgent requests.
 
-**Result.** RESULT6
+**Result.** In the tester's script, with three nodes and the load on four cores, 22 of 40 emergencies and 6 of 40 diversions got 429 before the fix, and the others took 3.2 s. After it, all were answered, in 70 ms at the median. These are single runs.
 
 **Test.** `UrgentRequestTest`, `PlanPriorityTest`, `WriteSummaryTest` and `AdmissionPolicyTest.startsUrgentRequestAtOnceAfterCostlyPlanOfItsOperator`.
 

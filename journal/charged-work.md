@@ -38,10 +38,6 @@ An urgent request moves to a second *account* of its operator. Every queue and b
 The first attempt charged each request its operator's recent mean cost in advance (28a3a583). It worked in the model. On a node, eight operators at a hub still kept urgent calls at 388 ms, against 419 without it,
 because equal operators are never above their share. The window is a closed loop, and needs no estimate of the node's capacity.
 
-## Results
-
-RESULTS
-
 ## Costs
 
 - A node has at most about 4,000 of cost in flight in plans above ten usual costs: 44,000 a second at a round trip of 90 ms. Plans above the window, such as a cap over 15,000 cells without an end, go one at a time.

@@ -438,7 +438,7 @@ final class GroupReplicator implements Replicator {
     }
     return new ReplicationStatus(
         member.isVoting,
-        health.hasMajority(),
+        health.hasRespondingMajority(),
         member.getIncarnationCounter(),
         recovery.describeProgress(health),
         List.copyOf(statuses),

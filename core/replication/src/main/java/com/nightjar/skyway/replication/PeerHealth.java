@@ -78,6 +78,18 @@ final class PeerHealth {
     return member.isVoting && clock.getNowMicros() < majorityUntilMicros;
   }
 
+  /**
+   * Is {@link #hasMajority}, but also holds while a majority's echoes are late and still advance.
+   * Appends then pause, and plans wait for them: starved nodes are no reason to try another region.
+   */
+  boolean hasRespondingMajority() {
+    int count = 1;
+    for (PeerLink link : peers.getLinks()) {
+      count += link.isRespondingVoter(clock.getNowMicros()) ? 1 : 0;
+    }
+    return hasMajority() || (member.isVoting && count >= member.majority);
+  }
+
   int getLowLagMask() {
     return lowLagMask;
   }

@@ -32,6 +32,7 @@ final class PeerLink {
   private long[] incarnations;
   private ClockSample clocks = new ClockSample(0, 0, 0, 0, 0, 0, 0, 0);
   private long echoedMicros;
+  private long echoAdvancedAtMicros = Timing.DISTANT_PAST_MICROS;
   private long sequence = -1;
   private long receivedAtMicros = Timing.DISTANT_PAST_MICROS;
   private long reachableUntilMicros = Timing.DISTANT_PAST_MICROS;
@@ -73,6 +74,9 @@ final class PeerLink {
     incarnations = frame.incarnations();
     receivedAtMicros = nowMicros;
     if (isEchoValid && clocks.echoedMicros() > 0) {
+      if (clocks.echoedMicros() > echoedMicros) {
+        echoAdvancedAtMicros = nowMicros;
+      }
       echoedMicros = clocks.echoedMicros();
       long roundTripMicros = nowMicros - clocks.echoedMicros() - clocks.echoDelayMicros();
       delay.addSample(nowMicros, Math.max(0, roundTripMicros), clocks.monotonicMicros());
@@ -177,6 +181,14 @@ final class PeerLink {
   long getReachableUntilMicros() {
     return reachableUntilMicros
         + (backlog.isEchoDelayed() ? Timing.CONGESTION_ALLOWANCE_MICROS : 0);
+  }
+
+  /** A peer whose late echoes advance gets the allowance of a congested link. */
+  boolean isRespondingVoter(long nowMicros) {
+    return isReachableVoter(nowMicros)
+        || (report.isVoting()
+            && nowMicros < echoAdvancedAtMicros + Timing.ECHO_PROGRESS_TIMEOUT_MICROS
+            && nowMicros < reachableUntilMicros + Timing.CONGESTION_ALLOWANCE_MICROS);
   }
 
   boolean isReachable(long nowMicros) {

@@ -32,6 +32,9 @@ final class Timing {
   /** A peer is reachable until this long after the echo of a frame was due. */
   static final long REACHABILITY_TIMEOUT_MICROS = 400_000;
 
+  /** A peer's late echoes count while they advance this often. A timely one outlasts this. */
+  static final long ECHO_PROGRESS_TIMEOUT_MICROS = 350_000;
+
   /** How much later echoes, entries and watermarks may arrive over a congested link. */
   static final long CONGESTION_ALLOWANCE_MICROS = 600_000;
 

@@ -3,7 +3,6 @@ package com.nightjar.skyway.simulator;
 import static com.nightjar.skyway.simulator.ScriptedCluster.SECOND_MICROS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.replica.Acknowledgement;
 import com.nightjar.skyway.replica.Submission;
@@ -55,14 +54,10 @@ final class AcknowledgementScheduleTest {
     assertThat(getOwnBallot()).isGreaterThan(ballot);
     var electionExchanges = exchanges.subList(10 * PLANS_PER_SECOND, 21 * PLANS_PER_SECOND / 2);
     assertThat(electionExchanges)
-        .filteredOn(exchange -> exchange.result != null && !isAcknowledgedAtCommit(exchange))
-        .hasSizeLessThanOrEqualTo(3)
+        .filteredOn(exchange -> !isAcknowledgedAtCommit(exchange))
+        .hasSizeLessThanOrEqualTo(7)
         .allMatch(exchange -> exchange.receiveMicros - exchange.sendMicros < 4 * MAX_COMMIT_MICROS);
-    assertThat(electionExchanges)
-        .filteredOn(exchange -> exchange.result == null)
-        .hasSizeLessThanOrEqualTo(5)
-        .allMatch(exchange ->
-            exchange.error != null && exchange.error.getCode() == ErrorCode.UNAVAILABLE);
+    assertThat(electionExchanges).allMatch(exchange -> exchange.result != null);
     electionExchanges.clear();
     assertThat(exchanges).allMatch(AcknowledgementScheduleTest::isAcknowledgedAtCommit);
   }

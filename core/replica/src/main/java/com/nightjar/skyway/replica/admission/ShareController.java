@@ -23,9 +23,11 @@ final class ShareController {
   private static final double DECREASE_GAIN = 1.5;
 
   /**
-   * A share is stable where the node's delay is the target plus this multiple of the candidate's.
+   * A share is stable where the node's delay exceeds the candidate's by the target, plus this share
+   * of the candidate's own excess. So equally starved nodes move nothing, although their delays
+   * vary.
    */
-  private static final double CANDIDATE_WEIGHT = 1.5;
+  private static final double CANDIDATE_EXCESS_WEIGHT = 0.5;
 
   private static final double MIN_PERCENT = 0.01;
 
@@ -102,7 +104,9 @@ final class ShareController {
 
   /** Returns the change of the share of a candidate with {@code nodeDelayMicros}. */
   private double computeStepPercent(int delayMicros, int nodeDelayMicros, double totalPercent) {
-    double ratio = delayMicros / (targetMicros + CANDIDATE_WEIGHT * nodeDelayMicros);
+    double marginMicros =
+        targetMicros + CANDIDATE_EXCESS_WEIGHT * Math.max(0, nodeDelayMicros - targetMicros);
+    double ratio = delayMicros / (nodeDelayMicros + marginMicros);
     double error = Math.clamp(Math.log(ratio) / Math.log(2), -MAX_ERROR, MAX_ERROR);
     // The node's load follows the share that it keeps, so steps are relative to that.
     double scale = Math.max(MIN_KEPT_SCALE, 1 - totalPercent / 100);

@@ -31,6 +31,8 @@ final class SubmissionGate {
 
   private static final long MAX_LINK_WAIT_MICROS = 1_500_000;
 
+  private static final long MAX_ELECTION_WAIT_MICROS = 600_000;
+
   private static final long MAX_STAMP_LEAD_MICROS = 1_000_000;
 
   private final ShardMap shardMap;
@@ -141,12 +143,13 @@ final class SubmissionGate {
   }
 
   /**
-   * Returns whether {@code plan}, which the sequencer has refused, may wait for congested links.
+   * Returns whether {@code plan}, which the sequencer has refused, may wait for congested links or
+   * for the end of an election.
    */
   boolean mayAwaitLinks(PendingPlan plan) {
-    return registry.hasLimitedLinks()
-        && health.isHealthy()
-        && health.getMonotonicMicros() - plan.startMicros < MAX_LINK_WAIT_MICROS;
+    return health.isHealthy()
+        && health.getMonotonicMicros() - plan.startMicros
+            < (registry.hasLimitedLinks() ? MAX_LINK_WAIT_MICROS : MAX_ELECTION_WAIT_MICROS);
   }
 
   /** A repetition has no effect. */

@@ -25,7 +25,7 @@ final class ShareControllerTest {
     DoubleSummaryStatistics percents = runQueueModel(demand, 0.1);
 
     assertThat(percents.getMax() - percents.getMin()).isLessThan(5);
-    assertThat(demand * (1 - percents.getMin() / 100)).isBetween(0.65, 0.9);
+    assertThat(demand * (1 - percents.getMin() / 100)).isBetween(0.65, 0.85);
   }
 
   @Test

@@ -120,13 +120,19 @@ final class ProposalRetryTest implements NodeEnvironment, ResponseHandler<Acknow
   }
 
   @Test
-  void proposesRefusedPlanAgainOnlyWhileLinksAreLimited() {
-    registry.publishLinkBacklog(0, /* areLinksLimited= */ true);
+  void proposesRefusedPlanAgainDuringElectionOrWhileLinksAreLimited() {
     PlanId id = submitAuthorizedPlan("b", Positions.ORIGIN, 0);
     worker.handleMessage(new WorkerMessage.ProposalRefused(0, proposals.getLast().proposal()));
     advanceTime(50_000);
     assertThat(errorCodes).isEmpty();
     assertThat(proposedIds).endsWith(id, id);
+
+    registry.publishLinkBacklog(0, /* areLinksLimited= */ true);
+    for (int count = 0; count < 12; count++) {
+      worker.handleMessage(new WorkerMessage.ProposalRefused(0, proposals.getLast().proposal()));
+      advanceTime(50_000);
+    }
+    assertThat(errorCodes).isEmpty();
 
     registry.publishLinkBacklog(0, /* areLinksLimited= */ false);
     worker.handleMessage(new WorkerMessage.ProposalRefused(0, proposals.getLast().proposal()));

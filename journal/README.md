@@ -34,6 +34,7 @@ The two `recovery-model-*.patch` files are separate changes to the C++ model of 
 | | [early-refusal](early-refusal.md) | How does an overload end with its cause? |
 | | [charged-work](charged-work.md) | How is each request's work charged to its operator, and what goes first? |
 | | [conflict-workloads](conflict-workloads.md) | Do the heavy workloads hold at 40,000 operations/s? |
+| | [retry-backlog](retry-backlog.md) | How does a node keep its sockets empty although refused requests return? |
 | | [input-backlog](input-backlog.md) | When should a saturated API refuse, and when leave requests in its sockets? |
 | | [large-plan-bursts](large-plan-bursts.md) | Why was one operator's burst refused, or not answered in time? |
 | | [memory-limit](memory-limit.md) | What happens when the live plans fill the heap? |

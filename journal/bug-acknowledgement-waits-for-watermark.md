@@ -17,6 +17,7 @@ So it acknowledged a plan only when every watermark was within 1 s of it. An ear
 The first guess, a takeover after a failure, was wrong: that ends well within the second.
 No commit is withheld in that run now. The clocks step after 10 s, and the node loses its stream in the elections that follow. Three plans then take up to 370 ms to commit, and five get 503 at once.
 The first test counted only answered plans, so it hid those five. It now requires an acknowledgement within 100 ms for each plan outside that half second, and bounds both counts inside it.
+Those five [now wait](bug-starved-nodes-refuse.md) for the election, so seven take up to 370 ms and none is refused.
 No 202 can precede its commit, so only a clock step without elections would remove this exception. That is not built.
 
 | option | assessment |

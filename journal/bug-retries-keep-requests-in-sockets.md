@@ -1,11 +1,16 @@
 # Retries keep a surge's requests in the sockets
 
-Status: open
+Reports: K26
+Status: open for surges of over 8 s
 
-In a surge that saturates a node's API threads, clients that resend their refused requests make every request wait about 2 s. The overload outlasts an 8 s surge by 7 to 14 s.
+The project's measurements found it. In a surge that saturated a node's API threads, clients that resent their refused requests made every request wait about 2 s, and the overload outlasted an 8 s surge by 7 to 14 s.
 
-**Cause.** A refusal takes about 15 µs of an API thread, half as much as a plan. Prompt refusals multiply the attempts, so the node leaves the queue in its sockets once it detects retries.
+**Cause.** Prompt refusals multiply the attempts, so the node left the queue in its sockets once it detected retries.
 
-**Tried.** [input-backlog](input-backlog.md) has the designs and their figures. A fix needs a refusal of about 7 µs, or clients with a retry budget.
+**Fix.** [retry-backlog](retry-backlog.md) has the design and its figures: the sockets are always emptied, and refusals wait instead.
 
-**Test.** `SaturatedApiTest.leavesRequestsInSocketsIfRefusedRequestsReturn` expects the delay.
+**Open.** A refusal waits for at most 8 s. In a longer surge the backlog returns every 8 s and keeps growing, until reading alone saturates the API. The node then stops shedding, as before.
+gRPC's library cannot raise a connection's limit of 4,096 calls, so delayed refusals can occupy them all.
+
+**Tests.** `SaturatedApiTest.readsPromptlyIfRefusedRequestsReturn`, `SurgeTest.acceptsNewRequestsWhileTheRetriesOfASurgeDrain`, `RetryReportScheduleTest` and `ApiEventLoopsTest`. Only the benchmark covers the raised limit of streams.
+`SaturatedApiTest.keepsThroughputButNotPromptnessIfRefusedRequestsReturnForLong` expects the open part.

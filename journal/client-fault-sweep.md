@@ -20,5 +20,5 @@ flights' operators are still to be told; the test requires that message.
 
 ## Open leads
 
-These were not reproduced as wrong outcomes. The Java client gives up an attempt after 10 s, so a page that a slow link cannot carry in that time needs a longer `attemptTimeout`. It has one retry budget for all shards,
+These were not reproduced as wrong outcomes. The Java client gives up an attempt after 10 s, so a page that a slow link cannot carry in that time needs a longer `attemptTimeout`. It [had](bug-client-overloads-configured-node.md) one retry budget for all shards,
 so an outage can delay other calls' failover. `typescript-fetch` truncates times to milliseconds, so a plan with finer times that it reads and resends is another plan.

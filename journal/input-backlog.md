@@ -1,5 +1,7 @@
 # When should a saturated API refuse?
 
+This describes release 0.4.0. [retry-backlog](retry-backlog.md) has replaced the rule for retries and the measure of the backlog.
+
 ## Problem
 
 In a surge, requests waited over 2 s in the sockets and the client, where neither admission nor priorities see them. Counting that backlog as delay had [failed twice](early-refusal.md): clients that retry at once collapsed the cluster.

@@ -151,4 +151,4 @@ A copy is bound by the receiver's CPU: 6.5 µs a plan in the engine and 2 in the
 
 On twelve separate machines at 40,000/s (7c2df70c), a single restart with 5 to 6 million plans served in 13 to 20 s. After five regions had hung for 15 s and were killed, Dallas needed 37 s, of which 5 were its load.
 Its partitions first stalled for 3 s, and it saw no voting majority within 5 s. So it opened its API after 12 s, instead of keeping it closed, and answered a quarter of the nation's requests with 503 in cold code, while the count of its answering peers swung between 1 and 12.
-Keeping the ports closed while any peer votes is the next thing to try. It was not, because the count was already low before they opened, and a node that needs an attestation would be unreachable for longer.
+[That is fixed](bug-recovering-node-api.md).

@@ -1,6 +1,7 @@
 package com.nightjar.skyway.warmup;
 
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.ReferenceNetwork;
 import com.nightjar.skyway.workload.GeneratedWorkload;
 import com.nightjar.skyway.workload.Part;
@@ -9,6 +10,7 @@ import com.nightjar.skyway.workload.WorkloadConfig;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.time.Instant;
+import java.util.List;
 
 /**
  * A generated workload on a new temporary cluster. It is sent one part after another. A part covers
@@ -29,6 +31,7 @@ record Round(
   }
 
   static final int PART_COUNT = 12;
+  private static final int MAX_RESENT_COUNT = 3_000;
   private static final int WORKLOAD_SECONDS = 30;
 
   /** Ends early at the deadline. Returns the number of answers with status 200. */
@@ -48,9 +51,13 @@ record Round(
       do {
         // Part 0 has the incidents, which cold code would be slow to decide. It comes second.
         int partIndex = Math.floorMod(sentPartCount++ - 1, PART_COUNT);
-        traffic.sendPlans(
-            createWorkload(seed, partIndex).streamPlans(baseSeconds, airspace).iterator(),
-            deadline);
+        List<Plan> plans =
+            createWorkload(seed, partIndex).streamPlans(baseSeconds, airspace).toList();
+        traffic.sendPlans(plans.iterator(), deadline);
+        // A surge leaves the compiler no CPU time. A refused resend deprives no plan of its target.
+        cluster.simulateOverload(true);
+        traffic.sendPlans(plans.stream().limit(MAX_RESENT_COUNT).iterator(), deadline);
+        cluster.simulateOverload(false);
       } while (sentPartCount < PART_COUNT
           && deadline.hasTimeLeft()
           && listener.handlePart(sentPartCount, cluster));

@@ -82,6 +82,10 @@ final class TemporaryCluster {
     }
   }
 
+  void simulateOverload(boolean isOverloaded) {
+    runningNodes.values().forEach(node -> node.simulateOverload(isOverloaded));
+  }
+
   private void startNode(Topology.Node node) throws IOException {
     NodeSettings settings =
         new NodeSettings(

@@ -19,8 +19,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class WarmUpTrafficTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void getsStatus200ForEveryValidRequest(boolean isSecure, @TempDir Path directory)
-      throws Exception {
+  void getsStatus200ForEveryValidRequestUnlessOverloadIsSimulated(
+      boolean isSecure, @TempDir Path directory) throws Exception {
     GeneratedWorkload workload =
         new GeneratedWorkload(new WorkloadConfig(Profile.HOT_HUB, 50, 1, 0));
     List<Plan> plans = workload.streamPlans(Instant.now().getEpochSecond()).toList();
@@ -30,16 +30,21 @@ class WarmUpTrafficTest {
             new TemporaryCluster.ClusterConfig(1, 1, isSecure, 2_000),
             new Airspace(workload.getAirspace()));
     WarmUpTraffic traffic = new WarmUpTraffic(cluster.getDirectory(), 1_000);
+    long okCount;
     try {
       Deadline deadline = new Deadline(Duration.ofMinutes(1));
       cluster.startAllNodes(deadline);
+      traffic.sendPlans(plans.iterator(), deadline);
+      okCount = traffic.getOkCount();
+      cluster.simulateOverload(true);
       traffic.sendPlans(plans.iterator(), deadline);
     } finally {
       traffic.stopEventLoop();
       cluster.deleteCluster();
     }
     // Four occupancy reads, and one each of a duplicate, a plan, the state and the health.
-    assertThat(traffic.getOkCount()).isEqualTo(plans.size() + 8);
+    assertThat(okCount).isEqualTo(plans.size() + 8);
+    assertThat(traffic.getOkCount() - okCount).isBetween(1L, okCount * 2 / 3);
     assertThat(directory).isEmptyDirectory();
   }
 }

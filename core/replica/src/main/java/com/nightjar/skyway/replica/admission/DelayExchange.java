@@ -58,7 +58,8 @@ public final class DelayExchange {
 
   public void exchangeDelays(long nowMicros) {
     long sampleMicros = registry.getQueueDelayMicros();
-    long delayMicros = Math.min(sampleMicros, previousSampleMicros);
+    long reportedSampleMicros = Math.max(sampleMicros, measureLagMicros());
+    long delayMicros = Math.min(reportedSampleMicros, previousSampleMicros);
     NodeLoads loads = registry.getLoads();
     boolean hasBacklogReports = registry.isVersionActive(ClusterVersion.V6);
     boolean isGranting = hasBacklogReports && config.topology().getShardCount() > 1;
@@ -69,7 +70,7 @@ public final class DelayExchange {
     PeerMessage.DelayReport report =
         new PeerMessage.DelayReport(clampMicros(delayMicros), clampMicros(backlogMicros));
     recordReport(config.getRegion(), report, nowMicros);
-    registry.publishGroupDelay(groupDelay.getDelayMicros(nowMicros));
+    registry.publishGroupDelay(groupDelay.getDelayMicros(this::isLive, nowMicros));
     registry.publishMajorityBacklog(
         hasBacklogReports && registry.hasMajority()
             ? groupBacklog.getConfirmedBacklogMicros(this::isLive, nowMicros)
@@ -89,9 +90,31 @@ public final class DelayExchange {
         outbox.sendToNode(config.getPeerNode(region), report);
       }
     }
-    previousSampleMicros = sampleMicros;
+    previousSampleMicros = reportedSampleMicros;
     previousDelayMicros = delayMicros;
     previousBacklogMicros = backlogMicros;
+    reportRetryBacklog(nowMicros);
+  }
+
+  /**
+   * The queueing delay is 0 while a node catches up. If one that an overload has left behind
+   * reported that, the group would raise its rate and leave the next one behind.
+   */
+  private long measureLagMicros() {
+    return registry.hasPartition(partition -> !partition.isServing())
+        ? 0
+        : registry.getMaximum(PartitionProgress::queueDelayMicros);
+  }
+
+  private void reportRetryBacklog(long nowMicros) {
+    if (registry.getLoads().getRetryBacklog().pollDueReport(nowMicros)
+        && registry.isVersionActive(ClusterVersion.V6)) {
+      for (int region = 0; region < config.getRegionCount(); region++) {
+        if (region != config.getRegion()) {
+          outbox.sendToNode(config.getPeerNode(region), new PeerMessage.RetryReport());
+        }
+      }
+    }
   }
 
   /**

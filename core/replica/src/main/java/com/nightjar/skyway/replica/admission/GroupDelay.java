@@ -2,6 +2,8 @@ package com.nightjar.skyway.replica.admission;
 
 import com.nightjar.skyway.replica.status.PartitionProgress;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * The queueing delay that a majority of a shard group has, so that a slow minority limits nobody.
@@ -27,8 +29,15 @@ final class GroupDelay {
     expiryMicros[region] = nowMicros + REPORT_TIMEOUT_MICROS;
   }
 
-  long getDelayMicros(long nowMicros) {
-    return sortDelays(nowMicros)[(delaysMicros.length - 1) / 2];
+  /** A region for which {@code isLive} is false takes no requests, so it has no spare capacity. */
+  long getDelayMicros(IntPredicate isLive, long nowMicros) {
+    long[] sorted =
+        IntStream.range(0, delaysMicros.length)
+            .filter(region -> isLive.test(region) || nowMicros < expiryMicros[region])
+            .mapToLong(region -> nowMicros < expiryMicros[region] ? delaysMicros[region] : 0)
+            .sorted()
+            .toArray();
+    return sorted.length == 0 ? 0 : sorted[(sorted.length - 1) / 2];
   }
 
   /** Returns the longest delay in the fastest majority. It differs if the region count is even. */

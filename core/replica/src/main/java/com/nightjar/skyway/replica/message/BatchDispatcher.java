@@ -91,6 +91,7 @@ public final class BatchDispatcher {
           PeerMessage.MemoryReport _,
           PeerMessage.DiskReport _,
           PeerMessage.DeferralReport _,
+          PeerMessage.RetryReport _,
           PeerMessage.DelayReport _ ->
           WorkerLayout.NETWORK_WORKER;
     };

@@ -68,7 +68,8 @@ public sealed interface PeerMessage extends WireMessage {
               new MessageCodec.Type<>(
                   12,
                   DeferralReport.class,
-                  reader -> new DeferralReport(LevelAnnouncement.readFrom(reader)))));
+                  reader -> new DeferralReport(LevelAnnouncement.readFrom(reader))),
+              new MessageCodec.Type<>(13, RetryReport.class, _ -> new RetryReport())));
 
   /** Addresses a message to one of the receiver's partitions. */
   record ForPartition(int partition, PartitionMessage message) implements PeerMessage {
@@ -94,6 +95,12 @@ public sealed interface PeerMessage extends WireMessage {
     public void writeTo(BinaryWriter writer) {
       writer.writeVarint(callerWorker).writeLong(callId).writeBytes(body);
     }
+  }
+
+  /** Early retries keep requests in the sender's sockets. It needs cluster version 6. */
+  record RetryReport() implements PeerMessage {
+    @Override
+    public void writeTo(BinaryWriter writer) {}
   }
 
   /**

@@ -24,6 +24,7 @@ public final class NodeLoads {
   private final DelayMeter meter = new DelayMeter();
   private final AtomicReferenceArray<@Nullable Received> reportsByNode;
   private final AtomicLong entryCount = new AtomicLong();
+  private final RetryBacklog retryBacklog = new RetryBacklog();
   private volatile OwnLoad ownLoad = OwnLoad.IDLE;
   private volatile @Nullable IssuedGrant issuedGrant;
   private volatile int queueDelayMicros;
@@ -41,6 +42,10 @@ public final class NodeLoads {
   public void publishOwnLoad(
       int delayMicros, int commitMicros, Steering steering, Steering handoff) {
     ownLoad = new OwnLoad(delayMicros, commitMicros, steering, steering.formatHeader(), handoff);
+  }
+
+  public RetryBacklog getRetryBacklog() {
+    return retryBacklog;
   }
 
   public OwnLoad getOwnLoad() {

@@ -322,6 +322,8 @@ public final class Worker {
             Objects.requireNonNull(follower).receiveResponse(response);
         case PeerMessage.DelayReport report ->
             Objects.requireNonNull(delays).receiveReport(senderNode, report);
+        case PeerMessage.RetryReport _ ->
+            registry.getLoads().getRetryBacklog().recordPeerReport(registry.getMonotonicMicros());
         case PeerMessage.DeferralReport report ->
             Objects.requireNonNull(deferrals)
                 .getExchange()

@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 final class GroupDelayTest {
   private final GroupDelay groupDelay = new GroupDelay(5);
   private long nowMicros;
+  private int liveCount = 5;
 
   @Test
   void ignoresSlowMinority() {
@@ -27,6 +28,12 @@ final class GroupDelayTest {
   }
 
   @Test
+  void takesMedianOfTheRegionsThatHaveNotFailed() {
+    liveCount = 3;
+    assertThat(reportDelays(200, 0, 100, 200)).isEqualTo(100);
+  }
+
+  @Test
   void keepsDelayWhileStarvedNodesReportLate() {
     reportDelays(600, 400, 400, 500, 600, 700);
     assertThat(reportDelays(500, 400)).isEqualTo(500);
@@ -40,7 +47,7 @@ final class GroupDelayTest {
       for (int region = 0; region < delaysMillis.length; region++) {
         groupDelay.recordDelay(region, delaysMillis[region] * 1_000, nowMicros);
       }
-      resultMicros = groupDelay.getDelayMicros(nowMicros);
+      resultMicros = groupDelay.getDelayMicros(region -> region < liveCount, nowMicros);
     }
     return resultMicros / 1_000;
   }

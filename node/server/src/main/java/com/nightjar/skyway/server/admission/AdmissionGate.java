@@ -34,6 +34,7 @@ public final class AdmissionGate implements AutoCloseable {
   private volatile long linkBacklogMicros;
   private volatile boolean isPolling;
   private boolean isClosed;
+  private boolean isOverloadSimulated;
 
   public AdmissionGate(MeterRegistry registry) {
     Gauge.builder(
@@ -83,6 +84,23 @@ public final class AdmissionGate implements AutoCloseable {
     Objects.requireNonNull(controlThread).setUncaughtExceptionHandler(handler);
   }
 
+  /**
+   * Reports how long requests wait in the sockets. Returns {@link NodeLoad#hasRetryBacklog} for
+   * this node.
+   */
+  public synchronized boolean recordInputDelay(long delayMicros) {
+    return policy.recordInputDelay(delayMicros);
+  }
+
+  /** Makes the node queue or refuse every request, so that a warm-up gets that code compiled. */
+  public synchronized void simulateOverload(boolean isOverloaded) {
+    isOverloadSimulated = isOverloaded;
+  }
+
+  public synchronized boolean hasDelayedRefusals() {
+    return policy.getDelayedRefusalCount() > 0;
+  }
+
   /** Adopts the operators' request rates, if {@code configuration} is new. */
   public synchronized void applyConfiguration(Configuration configuration) {
     if (configuration.getVersion() > configurationVersion) {
@@ -98,7 +116,9 @@ public final class AdmissionGate implements AutoCloseable {
 
   /** Returns whether the request may start now. Otherwise it needs {@link #queueRequest}. */
   public synchronized boolean tryStartRequest(Caller caller, RequestContent content) {
-    return !isClosed && policy.tryStartRequest(getOperator(caller), content, getNowMicros());
+    return !isClosed
+        && !isOverloadSimulated
+        && policy.tryStartRequest(getOperator(caller), content, getNowMicros());
   }
 
   /**
@@ -133,7 +153,9 @@ public final class AdmissionGate implements AutoCloseable {
       isPolling = true;
       LockSupport.unpark(controlThread);
     }
-    return policy.queueRequest(request, getNowMicros());
+    return isOverloadSimulated
+        ? policy.queueWarmUpRequest(request, getNowMicros())
+        : policy.queueRequest(request, getNowMicros());
   }
 
   /** Adds to the cost of a request that has started, which delays the caller's later ones. */

@@ -34,8 +34,16 @@ final class AdmissionPolicy {
   /** The retries of an overload are expected for this long after it. */
   private static final long RETRY_PERIOD_MICROS = 5_000_000;
 
-  /** A refusal takes half of the API's time for a plan, so this keeps 40% of its throughput. */
-  private static final double MIN_STARTED_SHARE = 0.25;
+  /** Below this share of the arrivals, refusals would leave the API too little time for plans. */
+  private static final double MIN_STARTED_SHARE = 0.2;
+
+  /** From this wait in the sockets on, the API has no time for avoidable attempts. */
+  private static final long INPUT_BACKLOG_MICROS = 20_000;
+
+  /** If refusals have not emptied the sockets in this time, they only cost throughput. */
+  private static final double MAX_INPUT_BACKLOG_SECONDS = 5;
+
+  private static final int WARM_UP_REQUESTS_PER_START = 4;
 
   private final NodeRateController nodeController = new NodeRateController();
   private final OperatorRateController operatorController = new OperatorRateController();
@@ -47,6 +55,8 @@ final class AdmissionPolicy {
   private long intervalStartMicros;
   private long groupCongestionEndMicros;
   private long retryPeriodEndMicros;
+  private long retryBacklogEndMicros;
+  private boolean hasInputBacklog;
 
   private long refusalCount;
   private long intervalStartRefusalCount;
@@ -61,7 +71,7 @@ final class AdmissionPolicy {
 
   /** Returns whether a request may start at once. Otherwise it needs {@link #queueRequest}. */
   boolean tryStartRequest(String operator, RequestContent content, long nowMicros) {
-    if (nowMicros >= retryPeriodEndMicros) {
+    if (!isSurge(nowMicros)) {
       retryDetector.recordUsualRequest(RetryDetector.computeSource(operator, content));
     }
     return queue.tryStartRequest(
@@ -71,6 +81,13 @@ final class AdmissionPolicy {
   /** Returns the refusal that the caller must send now, or null if the policy keeps the request. */
   @Nullable Refusal queueRequest(QueuedRequest request, long nowMicros) {
     request.arrivalMicros = nowMicros;
+    // Such retries get only the capacity that is left, so their backlog does not prolong the surge.
+    if (nodeController.isOverloaded()
+        && !request.isUrgent
+        && pacer.isRetryingEarly(request.operator)
+        && retryDetector.isEarlyRetry(request, permitsFailover(nowMicros), isApiFull(nowMicros))) {
+      return rejectRequest(request, nowMicros);
+    }
     long timeoutMicros = getTimeoutMicros(request);
     boolean wouldExpire =
         timeoutMicros < QUEUE_TIMEOUT_MICROS
@@ -115,6 +132,9 @@ final class AdmissionPolicy {
     usage.hasDelayedRefusals = pacer.getDelayedCount() > 0;
     intervalStartMicros = nowMicros;
     updateRates(usage, load, nowMicros);
+    if (load.hasRetryBacklog()) {
+      retryBacklogEndMicros = nowMicros + RETRY_PERIOD_MICROS;
+    }
     queue.cancelDebts(
         nodeController.isDelayBelowTarget(), linkController.isBacklogBelowTarget(), nowMicros);
     queue.expireRequests(
@@ -124,19 +144,38 @@ final class AdmissionPolicy {
             request.sendRefusal();
           }
         });
-    pacer.updateRate(hasSpareCapacity(usage, nowMicros), nodeController.getStartedRate());
+    pacer.updateRate(
+        !load.hasRetryBacklog() && hasSpareCapacity(usage, nowMicros),
+        nodeController.getStartedRate());
     intervalStartRefusalCount = refusalCount;
   }
 
   /**
-   * Returns whether refusals should keep up with the arrivals, even at the expense of deciding.
-   * That keeps every answer prompt in a surge, but only multiplies the attempts of requests that
-   * return.
+   * Returns whether refusals should keep up with the arrivals, even at the expense of deciding. An
+   * urgent request cannot overtake a queue in a socket.
    */
   boolean isShedding(long nowMicros) {
     return isSurge(nowMicros)
-        && !retryDetector.hasFrequentRetries(nowMicros)
+        && surgeDetector.getInputBacklogSeconds() < MAX_INPUT_BACKLOG_SECONDS
         && nodeController.getRate() > MIN_STARTED_SHARE * surgeDetector.getRecentRate();
+  }
+
+  /** Returns whether early retries now keep requests in this node's sockets. */
+  boolean recordInputDelay(long delayMicros) {
+    hasInputBacklog = delayMicros >= INPUT_BACKLOG_MICROS;
+    surgeDetector.recordInputDelay(delayMicros);
+    return hasInputBacklog && nodeController.isOverloaded() && pacer.hasManyEarlyRetries();
+  }
+
+  /** Is {@link #queueRequest} as in an overload, but delays no refusal. */
+  @Nullable Refusal queueWarmUpRequest(QueuedRequest request, long nowMicros) {
+    if (request.fingerprint % WARM_UP_REQUESTS_PER_START == 0) {
+      return queueRequest(request, nowMicros);
+    }
+    request.arrivalMicros = nowMicros;
+    Refusal refusal = rejectRequest(request, nowMicros);
+    pacer.flushRefusals(QueuedRequest::sendRefusal);
+    return refusal;
   }
 
   /** Answers every request that waits. */
@@ -205,6 +244,7 @@ final class AdmissionPolicy {
     return refusalCount - intervalStartRefusalCount <= usage.startedCost / 10
         || (uncongestedMicros >= 2 * Usage.INTERVAL_MICROS
             && uncongestedMicros < GROUP_CONGESTION_TIMEOUT_MICROS
+            && nowMicros >= retryBacklogEndMicros
             && !linkController.isOverloaded());
   }
 
@@ -222,16 +262,27 @@ final class AdmissionPolicy {
         (long) (1e6 * MIN_QUEUED_COST / rate));
   }
 
+  private boolean isApiFull(long nowMicros) {
+    return nodeController.isOverloaded() && (hasInputBacklog || nowMicros < retryBacklogEndMicros);
+  }
+
+  private boolean permitsFailover(long nowMicros) {
+    return nodeController.isOverloaded()
+        && nowMicros >= Math.max(groupCongestionEndMicros, retryBacklogEndMicros);
+  }
+
   /** Returns the refusal to send now, or null if it is delayed. */
   private @Nullable Refusal rejectRequest(QueuedRequest request, long nowMicros) {
     refusalCount++;
-    Refusal refusal =
-        nodeController.isOverloaded() && nowMicros >= groupCongestionEndMicros
-            ? Refusal.NODE_OVERLOADED
-            : Refusal.SHARE_EXCEEDED;
+    boolean permitsFailover = permitsFailover(nowMicros);
+    Refusal refusal = permitsFailover ? Refusal.NODE_OVERLOADED : Refusal.SHARE_EXCEEDED;
     request.rejectRequest(refusal);
-    if (retryDetector.detectEarlyRetry(
-        request, /* permitsFailover= */ refusal == Refusal.NODE_OVERLOADED)) {
+    request.isEarlyRetry =
+        retryDetector.detectEarlyRetry(request, permitsFailover, isApiFull(nowMicros));
+    // A prompt refusal would only send the request to a socket that is full of such retries.
+    boolean isRetryExpected =
+        nodeController.isOverloaded() && !request.isUrgent && nowMicros < retryBacklogEndMicros;
+    if (request.isEarlyRetry || isRetryExpected) {
       pacer.addRefusal(request);
       return null;
     }

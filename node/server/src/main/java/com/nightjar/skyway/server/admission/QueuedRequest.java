@@ -13,6 +13,9 @@ abstract class QueuedRequest {
   /** Is set by {@link AdmissionPolicy#queueRequest}. */
   long arrivalMicros;
 
+  /** Is set when the request is rejected. See {@link RetryDetector}. */
+  boolean isEarlyRetry;
+
   QueuedRequest(String operator, RequestContent content) {
     this.operator = operator;
     byteCount = content.getByteCount();

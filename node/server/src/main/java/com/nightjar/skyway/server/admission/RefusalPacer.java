@@ -1,6 +1,8 @@
 package com.nightjar.skyway.server.admission;
 
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -24,13 +26,20 @@ final class RefusalPacer {
   /** The increase in one interval, as a share of the cost that starts. */
   private static final double INCREASE_SHARE = 0.05;
 
+  /** Fewer early retries of an operator may be errors of the {@link RetryDetector}. */
+  private static final int MIN_EARLY_RETRY_COUNT = 8;
+
+  private static final int MANY_EARLY_RETRIES_COUNT = 256;
+
   private static final double MAX_SHARE = 1.5;
   private static final double DECREASE_FACTOR = 0.9;
 
   private final Queue<QueuedRequest> requests =
       new PriorityQueue<>(Comparator.comparingLong(request -> request.arrivalMicros));
+  private final Map<String, Integer> earlyRetryCountByOperator = new HashMap<>();
   private final TokenBucket bucket = new TokenBucket(/* burstSeconds= */ 0.05);
   private final long maxDelayedCount;
+  private int earlyRetryCount;
   private double rate = MIN_RATE;
 
   RefusalPacer(long maxBytes) {
@@ -43,6 +52,19 @@ final class RefusalPacer {
 
   void addRefusal(QueuedRequest request) {
     requests.add(request);
+    if (request.isEarlyRetry) {
+      earlyRetryCount++;
+      earlyRetryCountByOperator.merge(request.operator, 1, Integer::sum);
+    }
+  }
+
+  /** Returns whether the refusals of several early retries of {@code operator} wait. */
+  boolean isRetryingEarly(String operator) {
+    return earlyRetryCountByOperator.getOrDefault(operator, 0) >= MIN_EARLY_RETRY_COUNT;
+  }
+
+  boolean hasManyEarlyRetries() {
+    return earlyRetryCount >= MANY_EARLY_RETRIES_COUNT;
   }
 
   void updateRate(boolean hasSpareCapacity, double startedRate) {
@@ -55,6 +77,8 @@ final class RefusalPacer {
   void flushRefusals(Consumer<QueuedRequest> sender) {
     requests.forEach(sender);
     requests.clear();
+    earlyRetryCount = 0;
+    earlyRetryCountByOperator.clear();
   }
 
   void pollRefusals(long nowMicros, Consumer<QueuedRequest> sender) {
@@ -65,7 +89,13 @@ final class RefusalPacer {
           && requests.element().arrivalMicros + MAX_DELAY_MICROS > nowMicros) {
         return;
       }
-      sender.accept(requests.remove());
+      QueuedRequest request = requests.remove();
+      if (request.isEarlyRetry) {
+        earlyRetryCount--;
+        earlyRetryCountByOperator.computeIfPresent(
+            request.operator, (_, count) -> count == 1 ? null : count - 1);
+      }
+      sender.accept(request);
     }
   }
 }

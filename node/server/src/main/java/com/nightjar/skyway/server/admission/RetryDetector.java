@@ -11,21 +11,10 @@ final class RetryDetector {
   /** {@code Retry-After} is 1 s, and a client's timer may be slightly fast. */
   private static final int MIN_RETRY_MILLIS = 950;
 
-  private static final double MAX_SHARE_FACTOR = 4;
+  private static final double MAX_SHARE_FACTOR = 3;
 
   /** The refusals that any source may have beyond its share. */
   private static final double COUNT_TOLERANCE = 16;
-
-  /** Retries are frequent above this share of about the last thousand refusals. */
-  private static final double MAX_RETRY_SHARE = 0.25;
-
-  /** A client that retries at once makes several attempts elsewhere for each detected one. */
-  private static final double EARLY_RETRY_WEIGHT = 10;
-
-  private static final double RETRY_SMOOTHING_FACTOR = 0.001;
-
-  /** Exceeds the longest delay of a refusal, during which its retry is still to come. */
-  private static final long FREQUENT_RETRY_TIMEOUT_MICROS = 10_000_000;
 
   private static final int FINGERPRINT_BITS = 18;
 
@@ -65,8 +54,6 @@ final class RetryDetector {
 
   private final SourceCounts usualRequests = new SourceCounts(200_000);
   private final SourceCounts refusedRequests = new SourceCounts(10_000);
-  private double retryShare;
-  private long frequentRetryEndMicros;
 
   /** The requests of an operator that name no cell are one source. */
   static int computeSource(String operator, RequestContent content) {
@@ -84,25 +71,21 @@ final class RetryDetector {
     usualRequests.countRequest(source);
   }
 
-  /** Must be called once for each refused request. After a 503, a failover need not wait. */
-  boolean detectEarlyRetry(QueuedRequest request, boolean permitsFailover) {
-    long refusal = refusals[findRefusalIndex(request)];
-    boolean isKnown = (int) (refusal >> Integer.SIZE) == (int) request.fingerprint;
-    boolean isEarly =
-        isKnown
-            ? (int) (request.arrivalMicros / 1_000) - (int) refusal < MIN_RETRY_MILLIS
-            : !permitsFailover && exceedsUsualShare(request.source);
-    retryShare +=
-        RETRY_SMOOTHING_FACTOR * ((isEarly ? EARLY_RETRY_WEIGHT : isKnown ? 1 : 0) - retryShare);
-    if (retryShare > MAX_RETRY_SHARE) {
-      frequentRetryEndMicros = request.arrivalMicros + FREQUENT_RETRY_TIMEOUT_MICROS;
+  /** Is {@link #isEarlyRetry} for a refused request, for which it must be called once. */
+  boolean detectEarlyRetry(QueuedRequest request, boolean permitsFailover, boolean isApiFull) {
+    if (!permitsFailover) {
+      refusedRequests.countRequest(request.source);
     }
-    return isEarly;
+    return isEarlyRetry(request, permitsFailover, isApiFull);
   }
 
-  /** Returns whether many recently refused requests were retries, early or not. */
-  boolean hasFrequentRetries(long nowMicros) {
-    return nowMicros < frequentRetryEndMicros;
+  /** After a 503, a failover need not wait. While {@code isApiFull} holds, any retry is early. */
+  boolean isEarlyRetry(QueuedRequest request, boolean permitsFailover, boolean isApiFull) {
+    long refusal = refusals[findRefusalIndex(request)];
+    return ((int) (refusal >> Integer.SIZE) == (int) request.fingerprint
+            && (isApiFull
+                || (int) (request.arrivalMicros / 1_000) - (int) refusal < MIN_RETRY_MILLIS))
+        || (!permitsFailover && exceedsUsualShare(request.source));
   }
 
   void recordSentRefusal(QueuedRequest request, long nowMicros) {
@@ -111,7 +94,6 @@ final class RetryDetector {
   }
 
   private boolean exceedsUsualShare(int source) {
-    refusedRequests.countRequest(source);
     return (refusedRequests.counts[source] - COUNT_TOLERANCE) * usualRequests.totalCount
         > MAX_SHARE_FACTOR * usualRequests.counts[source] * refusedRequests.totalCount;
   }

@@ -23,11 +23,21 @@ final class SurgeDetector {
 
   private static final double MAX_CATCH_UP_SECONDS = 2.5;
 
+  /** Exceeds the delay at which the node's rate holds the sockets. */
+  private static final long MIN_INPUT_BACKLOG_MICROS = 100_000;
+
   private double recentRate;
   private double usualRate;
   private double activeSeconds;
   private double pauseSeconds;
   private double catchUpSeconds;
+  private boolean hasInputBacklog;
+  private double inputBacklogSeconds;
+
+  /** Behind full sockets, the arrivals show the API's speed instead of the demand. */
+  void recordInputDelay(long delayMicros) {
+    hasInputBacklog = delayMicros >= MIN_INPUT_BACKLOG_MICROS;
+  }
 
   void recordArrivals(int arrivalCount, double elapsedSeconds) {
     double rate = arrivalCount / elapsedSeconds;
@@ -41,10 +51,15 @@ final class SurgeDetector {
                 : Math.min(MAX_CATCH_UP_SECONDS, CATCH_UP_FACTOR * gapSeconds));
     recentRate += Math.min(1, elapsedSeconds / RECENT_SECONDS) * (rate - recentRate);
     usualRate += Math.min(1, elapsedSeconds / USUAL_SECONDS) * (rate - usualRate);
+    inputBacklogSeconds = hasInputBacklog ? inputBacklogSeconds + elapsedSeconds : 0;
     activeSeconds = usualRate < MIN_RATE ? 0 : activeSeconds + elapsedSeconds;
     if (activeSeconds < WARM_UP_SECONDS) {
       usualRate = recentRate;
     }
+  }
+
+  double getInputBacklogSeconds() {
+    return inputBacklogSeconds;
   }
 
   double getRecentRate() {
@@ -52,6 +67,8 @@ final class SurgeDetector {
   }
 
   boolean isSurge() {
-    return catchUpSeconds == 0 && recentRate > SURGE_FACTOR * usualRate + MIN_RATE;
+    return catchUpSeconds == 0
+        && (recentRate > SURGE_FACTOR * usualRate + MIN_RATE
+            || inputBacklogSeconds > MAX_CATCH_UP_SECONDS);
   }
 }

@@ -35,13 +35,9 @@ public final class GrpcConnections {
 
   private final Map<Addresses, Connection> connectionByAddresses = new ConcurrentHashMap<>();
   private final Consumer<Channel> onAuthentication;
-  private final Runnable onUnreadInput;
   private final Duration idleTimeout;
 
-  /** {@code onUnreadInput} runs after each read that has filled its buffer. */
-  public GrpcConnections(
-      Consumer<Channel> onAuthentication, Runnable onUnreadInput, Duration idleTimeout) {
-    this.onUnreadInput = onUnreadInput;
+  public GrpcConnections(Consumer<Channel> onAuthentication, Duration idleTimeout) {
     this.onAuthentication = onAuthentication;
     this.idleTimeout = idleTimeout;
   }
@@ -90,11 +86,7 @@ public final class GrpcConnections {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-      ByteBuf buffer = (ByteBuf) message;
-      int byteCount = buffer.readableBytes();
-      if (!buffer.isWritable()) {
-        onUnreadInput.run();
-      }
+      int byteCount = ((ByteBuf) message).readableBytes();
       context.fireChannelRead(message);
       if (meter != null) {
         meter.recordInput(byteCount);

@@ -10,6 +10,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.DefaultChannelPromise;
 import io.netty.channel.EventLoop;
 import io.netty.channel.MultithreadEventLoopGroup;
+import io.netty.channel.unix.UnixChannel;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import io.netty.util.concurrent.ImmediateExecutor;
 import java.net.InetSocketAddress;
@@ -43,6 +44,8 @@ final class ApiEventLoops extends MultithreadEventLoopGroup {
   private final TaskGroup taskGroup = new TaskGroup();
   private final AtomicLong pollIntervalNanos;
   private final AtomicBoolean isBatching;
+  private final InputBacklogMeter inputBacklog = new InputBacklogMeter(System::nanoTime);
+  private volatile Runnable onUnreadInput = () -> {};
   private volatile Consumer<Channel> onGrpcConnection = _ -> {};
 
   ApiEventLoops(int eventLoopCount, int grpcPort, StepScheduler scheduler) {
@@ -75,6 +78,25 @@ final class ApiEventLoops extends MultithreadEventLoopGroup {
     return (EventLoop) ((Supplier<?>) arguments[0]).get();
   }
 
+  /**
+   * Returns how many busy loops may run at once. Half of the processors are left to deciding,
+   * except while {@code isShedding} holds: the sockets' backlog then lowers the rate instead. See
+   * journal/input-backlog.md.
+   */
+  static int computeMaxRunningCount(int processorCount, boolean isShedding) {
+    return isShedding ? processorCount : Math.max(1, processorCount / 2);
+  }
+
+  /** Sets what runs after each poll that may have left input in a socket. */
+  void setUnreadInputListener(Runnable listener) {
+    onUnreadInput = listener;
+  }
+
+  /** See {@link InputBacklogMeter#takeDelayMicros}. It covers HTTP and gRPC. */
+  long takeInputDelayMicros() {
+    return inputBacklog.takeDelayMicros();
+  }
+
   /** Sets how many busy loops may run at once, and the time between two of a busy loop's polls. */
   void setSchedule(int maxRunningCount, long newPollIntervalNanos) {
     taskGroup.setMaxRunningCount(Math.min(maxRunningCount, usages.size()));
@@ -99,9 +121,8 @@ final class ApiEventLoops extends MultithreadEventLoopGroup {
   }
 
   /** Returns the registry of the gRPC connections that are accepted from now on. */
-  GrpcConnections trackGrpcConnections(Duration idleTimeout, Runnable onUnreadInput) {
-    GrpcConnections connections =
-        new GrpcConnections(grpcLimit::markAuthenticated, onUnreadInput, idleTimeout);
+  GrpcConnections trackGrpcConnections(Duration idleTimeout) {
+    GrpcConnections connections = new GrpcConnections(grpcLimit::markAuthenticated, idleTimeout);
     onGrpcConnection = connections::addChannel;
     return connections;
   }
@@ -136,6 +157,15 @@ final class ApiEventLoops extends MultithreadEventLoopGroup {
     if (isAccepted) {
       usage.connectionCount().incrementAndGet();
       channel.closeFuture().addListener(_ -> usage.connectionCount().decrementAndGet());
+      channel
+          .pipeline()
+          .addFirst(
+              inputBacklog.createHandler(
+                  () -> InputBacklogMeter.countUnreadBytes((UnixChannel) channel),
+                  () -> {
+                    usage.eventLoop().reportUnreadInput();
+                    onUnreadInput.run();
+                  }));
     }
     return usage.eventLoop().register(channel);
   }

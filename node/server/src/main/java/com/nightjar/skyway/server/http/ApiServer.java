@@ -48,7 +48,6 @@ public final class ApiServer implements AutoCloseable {
 
   private final ApiServices services;
   private final ApiEventLoops eventLoops;
-  private final InputBacklogMeter inputBacklog = new InputBacklogMeter();
 
   /**
    * A busy event loop accepts too slowly: the kernel's queue overflows, and clients back off for
@@ -70,6 +69,7 @@ public final class ApiServer implements AutoCloseable {
     services = ApiServices.create(config, replica, registry);
     services.usage().watchTasks(scheduler);
     eventLoops = new ApiEventLoops(config.eventLoopCount(), config.getNode().grpcPort(), scheduler);
+    eventLoops.setUnreadInputListener(services.deadlines()::recordUnreadInput);
   }
 
   /** Returns once the ports are bound. */
@@ -98,6 +98,11 @@ public final class ApiServer implements AutoCloseable {
 
   ApiServices getServices() {
     return services;
+  }
+
+  /** See {@link com.nightjar.skyway.server.admission.AdmissionGate#simulateOverload}. */
+  public void simulateOverload(boolean isOverloaded) {
+    services.admission().simulateOverload(isOverloaded);
   }
 
   /**
@@ -163,22 +168,24 @@ public final class ApiServer implements AutoCloseable {
 
   private void startAdmissionControl() {
     LoadProbe probe = new LoadProbe(eventLoops.listLoops(), ScheduledEventLoop::isIdle);
-    // It leaves half of the processors to deciding. See journal/input-backlog.md.
-    int usualMaxRunningCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
+    int processorCount = Runtime.getRuntime().availableProcessors();
     services
         .admission()
         .startControl(isShedding -> {
-          long inputDelayMicros = inputBacklog.takeDelayMicros();
+          long inputDelayMicros = eventLoops.takeInputDelayMicros();
+          boolean hasRetryBacklog = services.admission().recordInputDelay(inputDelayMicros);
           long delayMicros =
               Math.max(probe.measureDelayMicros(), isShedding ? inputDelayMicros : 0);
           eventLoops.setOpenRequestCount(services.openRequests().countRequests());
           eventLoops.setSchedule(
-              isShedding ? eventLoops.executorCount() : usualMaxRunningCount,
+              ApiEventLoops.computeMaxRunningCount(processorCount, isShedding),
               TimeUnit.MICROSECONDS.toNanos(
                   services.replica().getStatus().replication().pollIntervals().commitMicros()));
           return services
               .replica()
-              .measureLoad(new NodeLoad(delayMicros, 0, eventLoops.measureUtilization()));
+              .measureLoad(
+                  new NodeLoad(
+                      delayMicros, 0, eventLoops.measureUtilization(), 0, hasRetryBacklog));
         });
   }
 
@@ -200,8 +207,7 @@ public final class ApiServer implements AutoCloseable {
                     services,
                     new Router(
                         services, registry, eventLoops.getHttpLimit(), new RequestLog(logger)),
-                    openChannels,
-                    inputBacklog))
+                    openChannels))
             .bind(services.config().listenHost(), node.apiPort())
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
@@ -216,8 +222,7 @@ public final class ApiServer implements AutoCloseable {
           new GrpcServer(
               services,
               eventLoops,
-              eventLoops.trackGrpcConnections(
-                  services.config().idleTimeout(), services.deadlines()::recordUnreadInput));
+              eventLoops.trackGrpcConnections(services.config().idleTimeout()));
     }
   }
 }

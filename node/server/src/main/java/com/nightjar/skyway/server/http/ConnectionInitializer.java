@@ -1,6 +1,5 @@
 package com.nightjar.skyway.server.http;
 
-import com.nightjar.skyway.server.scheduling.ScheduledEventLoop;
 import com.nightjar.skyway.server.security.ApiSecurity;
 import com.nightjar.skyway.server.service.ApiServices;
 import io.netty.buffer.ByteBuf;
@@ -44,19 +43,13 @@ final class ConnectionInitializer extends ChannelInitializer<Channel> {
   private final Router router;
   private final @Nullable SslContext sslContext;
   private final ChannelGroup openChannels;
-  private final InputBacklogMeter inputBacklog;
   private final HpackTokenCache tokens = new HpackTokenCache();
 
-  ConnectionInitializer(
-      ApiServices services,
-      Router router,
-      ChannelGroup openChannels,
-      InputBacklogMeter inputBacklog)
+  ConnectionInitializer(ApiServices services, Router router, ChannelGroup openChannels)
       throws SSLException {
     this.openChannels = openChannels;
     this.services = services;
     this.router = router;
-    this.inputBacklog = inputBacklog;
     ApiSecurity security = services.config().security();
     sslContext =
         security == null
@@ -68,13 +61,6 @@ final class ConnectionInitializer extends ChannelInitializer<Channel> {
   @Override
   protected void initChannel(Channel channel) {
     openChannels.add(channel);
-    channel
-        .pipeline()
-        .addLast(
-            inputBacklog.createHandler(() -> {
-              ((ScheduledEventLoop) channel.eventLoop()).reportUnreadInput();
-              services.deadlines().recordUnreadInput();
-            }));
     if (sslContext != null) {
       channel
           .pipeline()

@@ -24,13 +24,17 @@ final class Http2Session extends Http2FrameAdapter {
   static final int STREAM_WINDOW_BYTES = 1 << 20;
   private static final int CONNECTION_WINDOW_BYTES = 2 << 20;
   private static final int MAX_STREAM_COUNT = 4096;
+
+  /** The limit of an authenticated connection while the node delays refusals. */
+  private static final int MAX_OVERLOAD_STREAM_COUNT = 1 << 17;
+
   private static final int MAX_EXEMPT_STREAM_COUNT = 8;
 
   /** The default HPACK table holds about 8 tokens. A gateway would resend each of its others. */
   private static final int HEADER_TABLE_BYTES = 64 << 10;
 
   /** A client may cancel all of its streams several times, as when they time out in a takeover. */
-  private static final int MAX_RESETS_PER_WINDOW = 4 * MAX_STREAM_COUNT;
+  private static final int RESETS_PER_STREAM = 4;
 
   private static final long RESET_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(30);
 
@@ -49,6 +53,7 @@ final class Http2Session extends Http2FrameAdapter {
   private @Nullable Http2Exchange unchargedExchange;
 
   private int lastStreamId;
+  private int maxStreamCount = MAX_STREAM_COUNT;
 
   /** The highest stream id that the latest GOAWAY permits. */
   private int maxStreamId = Integer.MAX_VALUE;
@@ -261,17 +266,29 @@ final class Http2Session extends Http2FrameAdapter {
     chargeNewestStream();
     // The client may have read the end of a stream whose batch is only partly written.
     if (streamId > maxStreamId
-        || exchangeByStreamId.size() - Math.min(output.getUnsentEndCount(), MAX_STREAM_COUNT)
-            >= MAX_STREAM_COUNT) {
+        || exchangeByStreamId.size() - Math.min(output.getUnsentEndCount(), maxStreamCount)
+            >= maxStreamCount) {
       throw Http2Exception.streamError(
           streamId, Http2Error.REFUSED_STREAM, "the connection takes no more streams");
     }
     Http2Exchange exchange = new Http2Exchange(this, streamId, fields);
     exchangeByStreamId.put(streamId, exchange);
+    raiseStreamLimitIfNeeded();
     connectionTimeout.suspendTimer();
     scheduleCheck();
     exchange.receiveHeaders(fields, hasBody);
     unchargedExchange = exchange;
+  }
+
+  /** The client's urgent requests must not wait for the streams of delayed refusals. */
+  private void raiseStreamLimitIfNeeded() {
+    if (exchangeByStreamId.size() >= maxStreamCount / 2
+        && maxStreamCount < MAX_OVERLOAD_STREAM_COUNT
+        && hasLargeHeaderTable
+        && router.hasDelayedRefusals()) {
+      maxStreamCount *= 2;
+      output.writeSettings(new Http2Settings().maxConcurrentStreams(maxStreamCount));
+    }
   }
 
   /** Returns null for a closed stream, whose frames may have crossed its reset. */
@@ -289,9 +306,11 @@ final class Http2Session extends Http2FrameAdapter {
       resetWindowStartNanos = nowNanos;
       resetCount = 0;
     }
-    if (++resetCount > MAX_RESETS_PER_WINDOW) {
+    if (++resetCount > RESETS_PER_STREAM * maxStreamCount) {
       throw Http2Exception.connectionError(
-          Http2Error.ENHANCE_YOUR_CALM, "over %d streams were reset", MAX_RESETS_PER_WINDOW);
+          Http2Error.ENHANCE_YOUR_CALM,
+          "over %d streams were reset",
+          RESETS_PER_STREAM * maxStreamCount);
     }
   }
 

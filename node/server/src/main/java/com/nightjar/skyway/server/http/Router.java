@@ -5,6 +5,7 @@ import com.nightjar.skyway.api.LayoutStep;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Steering;
+import com.nightjar.skyway.replica.NodeStatus;
 import com.nightjar.skyway.server.admission.RequestContent;
 import com.nightjar.skyway.server.cluster.Lineage;
 import com.nightjar.skyway.server.feed.FeedCursor;
@@ -68,6 +69,10 @@ final class Router {
 
   OpenRequests getOpenRequests() {
     return services.openRequests();
+  }
+
+  boolean hasDelayedRefusals() {
+    return services.admission().hasDelayedRefusals();
   }
 
   boolean requiresTokens() {
@@ -225,6 +230,12 @@ final class Router {
     }
     if (request.target().route() == Route.GET_LIVENESS) {
       return Endpoints.getLiveness();
+    }
+    // A recovering node's code is cold, and it has verified no token yet.
+    if (request.target().route().isSubmission()
+        && services.replica().getStatus() instanceof NodeStatus status
+        && !status.isServing()) {
+      throw NodeStatus.createNotServingError(status.detail());
     }
     long session = parseSession(head);
     WriteAttempt write = request.target().route().isWrite() ? startWrite(head, trace) : null;

@@ -79,6 +79,12 @@ final class NodeApi {
     running.waitForResponses(FINAL_DRAIN_TIMEOUT);
   }
 
+  void simulateOverload(boolean isOverloaded) {
+    if (server instanceof ApiServer running) {
+      running.simulateOverload(isOverloaded);
+    }
+  }
+
   /** Closes all connections for good. */
   synchronized void stopServer() {
     factory = null;

@@ -140,6 +140,11 @@ public final class NodeRuntime {
     return generations.getService().getStatus();
   }
 
+  /** Makes a warm-up's temporary node queue or refuse every request. */
+  public void simulateOverload(boolean isOverloaded) {
+    api.simulateOverload(isOverloaded);
+  }
+
   /** Runs {@code action} on a new thread once a layout change has removed this node. */
   public void setRemovalAction(Runnable action) {
     var _ =

@@ -135,7 +135,11 @@ final class WorkerThreads {
         registry.getQueueDelayMicros(),
         registry.getGroupDelayMicros(),
         Math.max(apiLoad.utilization(), scheduler.measureUtilization(decidingGroup)),
-        registry.getLinkBacklogMicros());
+        registry.getLinkBacklogMicros(),
+        registry
+            .getLoads()
+            .getRetryBacklog()
+            .exchangeBacklog(apiLoad.hasRetryBacklog(), registry.getMonotonicMicros()));
   }
 
   /**

@@ -10,18 +10,21 @@ import java.util.Queue;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A surge at one node whose API thread is the bottleneck, in steps of 1 ms of simulated time. */
 final class SaturatedApiTest {
   private static final int START_MILLIS = 6_000;
-  private static final int END_MILLIS = 16_000;
   private static final int NO_RETRY = -1;
 
   // The API thread's time for each request, and further for an accepted one.
   private static final int READ_MICROS = 15;
   private static final int START_MICROS = 20;
   private static final double CAPACITY_PER_MILLI = 1_000.0 / (READ_MICROS + START_MICROS);
+
+  /** A longer queue is in the client. */
+  private static final int MAX_MEASURED_MILLIS = 200;
 
   private static final int USUAL_PER_MILLI = 6;
   private static final int SURGE_PER_MILLI = 45;
@@ -31,6 +34,9 @@ final class SaturatedApiTest {
   private final Queue<Attempt> socket = new ArrayDeque<>();
   private final Queue<Attempt> retries = new ArrayDeque<>();
   private final List<Integer> firstResponseDelaysMillis = new ArrayList<>();
+  private final List<Integer> socketDelaysMillis = new ArrayList<>();
+  private int durationMillis = 10_000;
+  private int urgentRefusalCount;
   private int retryDelayMillis;
   private int nowMillis;
   private int availableMicros;
@@ -40,22 +46,36 @@ final class SaturatedApiTest {
   @Test
   void respondsPromptlyIfRefusedRequestsDoNotReturn() {
     runSurge(NO_RETRY, SURGE_PER_MILLI);
-    assertThat(computeP99Millis()).isLessThan(400);
+    assertThat(computeP99Millis(firstResponseDelaysMillis)).isLessThan(300);
     assertThat(computeStartedShare()).isGreaterThan(0.5);
   }
 
+  /**
+   * Reading each request once leaves the thread time for 57% of its capacity. Retries that wait for
+   * a second are noticed only when that second's refusals return, which takes 430 ms to read.
+   */
   @ParameterizedTest
-  @ValueSource(ints = {1, 1_000})
-  void keepsThroughputIfRefusedRequestsReturn(int delayMillis) {
+  @CsvSource({"1, 300, 0.5", "1000, 600, 0.4"})
+  void readsPromptlyIfRefusedRequestsReturn(int delayMillis, int maxMillis, double minShare) {
+    durationMillis = 8_000;
     runSurge(delayMillis, SURGE_PER_MILLI);
-    assertThat(computeStartedShare()).isGreaterThan(0.8);
+    assertThat(computeP99Millis(socketDelaysMillis)).isLessThan(maxMillis);
+    assertThat(computeP99Millis(firstResponseDelaysMillis)).isLessThan(maxMillis);
+    assertThat(urgentRefusalCount).isZero();
+    assertThat(computeStartedShare()).isGreaterThan(minShare);
   }
 
-  /** Expects the known issue retries-keep-requests-in-sockets. The delay should be under 400 ms. */
-  @Test
-  void leavesRequestsInSocketsIfRefusedRequestsReturn() {
-    runSurge(1, SURGE_PER_MILLI);
-    assertThat(computeP99Millis()).isGreaterThan(2_000);
+  /**
+   * Expects the known issue retries-keep-requests-in-sockets: the delayed refusals time out, and
+   * the thread cannot even read all attempts. The delay should be under 300 ms.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 1_000})
+  void keepsThroughputButNotPromptnessIfRefusedRequestsReturnForLong(int delayMillis) {
+    durationMillis = 60_000;
+    runSurge(delayMillis, SURGE_PER_MILLI);
+    assertThat(computeStartedShare()).isGreaterThan(0.8);
+    assertThat(computeP99Millis(socketDelaysMillis)).isGreaterThan(2_000);
   }
 
   @Test
@@ -66,7 +86,7 @@ final class SaturatedApiTest {
 
   private void runSurge(int delayMillis, int surgePerMilli) {
     retryDelayMillis = delayMillis;
-    for (nowMillis = 1; nowMillis < END_MILLIS; nowMillis++) {
+    for (nowMillis = 1; nowMillis < START_MILLIS + durationMillis; nowMillis++) {
       long nowMicros = 1_000L * nowMillis;
       for (int count = nowMillis < START_MILLIS ? USUAL_PER_MILLI : surgePerMilli;
           count > 0;
@@ -74,7 +94,12 @@ final class SaturatedApiTest {
         socket.add(
             new Attempt(
                 Integer.toString(random.nextInt(100)),
-                TestContent.createFlight(2_000, requestCount++),
+                new TestContent(
+                    2_000,
+                    /* isSubmission= */ true,
+                    /* isUrgent= */ requestCount % 100 == 0,
+                    0,
+                    requestCount++),
                 nowMillis,
                 /* isFirst= */ true));
       }
@@ -86,8 +111,11 @@ final class SaturatedApiTest {
       readSocket(nowMicros);
       if (nowMicros % Usage.INTERVAL_MICROS == 0) {
         int delayedMillis = socket.isEmpty() ? 0 : nowMillis - socket.element().sendMillis;
-        long delayMicros = policy.isShedding(nowMicros) ? 1_000L * Math.min(100, delayedMillis) : 0;
-        policy.recordLoad(new NodeLoad(delayMicros, delayMicros, 0.5), nowMicros);
+        long inputDelayMicros = 1_000L * Math.min(MAX_MEASURED_MILLIS, delayedMillis);
+        long delayMicros = policy.isShedding(nowMicros) ? inputDelayMicros : 0;
+        boolean hasRetryBacklog = policy.recordInputDelay(inputDelayMicros);
+        policy.recordLoad(
+            new NodeLoad(delayMicros, delayMicros, 0.5, 0, hasRetryBacklog), nowMicros);
       }
     }
   }
@@ -95,6 +123,9 @@ final class SaturatedApiTest {
   private void readSocket(long nowMicros) {
     while (availableMicros > 0 && socket.poll() instanceof Attempt attempt) {
       availableMicros -= READ_MICROS;
+      if (attempt.isFirst && attempt.sendMillis >= START_MILLIS) {
+        socketDelaysMillis.add(nowMillis - attempt.sendMillis);
+      }
       if (policy.tryStartRequest(attempt.operator, attempt.content, nowMicros)) {
         attempt.startRequest();
       } else if (policy.queueRequest(attempt, nowMicros) != null) {
@@ -103,13 +134,13 @@ final class SaturatedApiTest {
     }
   }
 
-  private int computeP99Millis() {
-    firstResponseDelaysMillis.sort(null);
-    return firstResponseDelaysMillis.get(firstResponseDelaysMillis.size() * 99 / 100);
+  private static int computeP99Millis(List<Integer> delaysMillis) {
+    delaysMillis.sort(null);
+    return delaysMillis.get(delaysMillis.size() * 99 / 100);
   }
 
   private double computeStartedShare() {
-    return startedCount / (CAPACITY_PER_MILLI * (END_MILLIS - START_MILLIS));
+    return startedCount / (CAPACITY_PER_MILLI * durationMillis);
   }
 
   private final class Attempt extends QueuedRequest {
@@ -132,7 +163,9 @@ final class SaturatedApiTest {
     }
 
     @Override
-    void rejectRequest(Refusal refusal) {}
+    void rejectRequest(Refusal refusal) {
+      urgentRefusalCount += isUrgent ? 1 : 0;
+    }
 
     @Override
     void sendRefusal() {
@@ -144,7 +177,7 @@ final class SaturatedApiTest {
     }
 
     private void recordResponse() {
-      if (isFirst && sendMillis >= START_MILLIS) {
+      if (isFirst && sendMillis >= START_MILLIS && (isUrgent || retryDelayMillis == NO_RETRY)) {
         firstResponseDelaysMillis.add(nowMillis - sendMillis);
       }
     }

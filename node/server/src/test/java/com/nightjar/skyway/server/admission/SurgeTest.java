@@ -9,6 +9,7 @@ import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The feedback loops between refusals, retries and processor time. */
 final class SurgeTest {
@@ -67,6 +68,24 @@ final class SurgeTest {
                 .filter(operation -> operation.attemptCount > 1 || operation.startMillis < 0)
                 .count())
         .isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"AT_ONCE_AT_SAME_NODE", "AT_ONCE_AT_NEXT_NODE"})
+  void acceptsNewRequestsWhileTheRetriesOfASurgeDrain(RetryRule rule) {
+    ClusterModel model = new ClusterModel(30_000, rule);
+
+    model.runLoad(END_MILLIS + 12_000, millis -> isInSurge(millis) ? 2 : USUAL_LOAD);
+
+    List<Operation> newOperations =
+        model.operations.stream()
+            .filter(operation -> operation.dueMillis > END_MILLIS + 3_000)
+            .toList();
+    assertThat(
+            newOperations.stream()
+                .filter(operation -> operation.attemptCount > 1 || operation.startMillis < 0)
+                .count())
+        .isLessThan(newOperations.size() / 100);
   }
 
   @ParameterizedTest

@@ -8,6 +8,7 @@ import com.nightjar.skyway.server.scheduling.StepScheduler;
 import com.nightjar.skyway.server.service.ApiServices;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
@@ -19,6 +20,7 @@ import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -29,9 +31,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class ApiEventLoopsTest {
   private static final int LOOP_COUNT = 4;
@@ -123,8 +128,7 @@ final class ApiEventLoopsTest {
       ApiEventLoops loops = new ApiEventLoops(LOOP_COUNT, port, new ConnectionLimit(4), scheduler);
       List<Socket> sockets = new ArrayList<>();
       try (var _ =
-          new GrpcServer(
-              services, loops, loops.trackGrpcConnections(Duration.ofMinutes(1), () -> {}))) {
+          new GrpcServer(services, loops, loops.trackGrpcConnections(Duration.ofMinutes(1)))) {
         for (int count = 0; count < 3; count++) {
           sockets.add(new Socket(TestServer.HOST, port));
           assertAccepted(sockets.getLast());
@@ -156,7 +160,6 @@ final class ApiEventLoopsTest {
     int bufferBytes = 64;
     int readCount = 256;
     CountDownLatch remainingReads = new CountDownLatch(readCount);
-    InputBacklogMeter meter = new InputBacklogMeter();
     ApiEventLoops loops = new ApiEventLoops(1, 0, scheduler);
     loops.setSchedule(1, TimeUnit.SECONDS.toNanos(1));
     Channel server =
@@ -171,8 +174,6 @@ final class ApiEventLoopsTest {
                   protected void initChannel(Channel channel) {
                     channel
                         .pipeline()
-                        .addLast(
-                            meter.createHandler(loops.listLoops().getFirst()::reportUnreadInput))
                         .addLast(
                             new SimpleChannelInboundHandler<ByteBuf>() {
                               @Override
@@ -196,16 +197,63 @@ final class ApiEventLoopsTest {
   }
 
   @Test
-  void measuresDelayOnlyWhileReadsFillTheirBuffers() throws Exception {
-    InputBacklogMeter meter = new InputBacklogMeter();
-    EmbeddedChannel channel = new EmbeddedChannel(meter.createHandler(() -> {}));
+  void measuresDelayOnlyWhileReadsFillTheirBuffers() {
+    AtomicLong nowNanos = new AtomicLong();
+    InputBacklogMeter meter = new InputBacklogMeter(nowNanos::get);
+    EmbeddedChannel channel = new EmbeddedChannel(meter.createHandler(() -> 800, () -> {}));
     channel.writeInbound(Unpooled.buffer(8).writeLong(0));
-    Thread.sleep(40);
-    channel.writeInbound(Unpooled.buffer(8).writeInt(0));
-    assertThat(meter.takeDelayMicros()).isBetween(10_000L, 50_000L);
-    channel.writeInbound(Unpooled.buffer(8).writeInt(0));
-    assertThat(meter.takeDelayMicros()).isZero();
+    for (int count = 0; count < 10; count++) {
+      nowNanos.addAndGet(2_000_000);
+      channel.writeInbound(Unpooled.buffer(8).writeLong(0));
+    }
+    // A byte waits for 100 reads. Those of the first read did not wait.
+    assertThat(meter.takeDelayMicros()).isEqualTo(200_000 * 10 / 11);
+    long delayMicros = 0;
+    for (int count = 0; count < 30; count++) {
+      nowNanos.addAndGet(2_000_000);
+      channel.writeInbound(Unpooled.buffer(8).writeInt(0));
+      delayMicros = meter.takeDelayMicros();
+    }
+    assertThat(delayMicros).isZero();
     channel.finishAndReleaseAll();
+  }
+
+  @Test
+  @Timeout(60)
+  void measuresBacklogOfGrpcConnection() throws Exception {
+    try (TestServer server = TestServer.startInsecure()) {
+      server.drainConnections();
+      int port = server.getNode().grpcPort();
+      ApiServices services = server.createServices();
+      ApiEventLoops loops = new ApiEventLoops(1, port, scheduler);
+      byte[] preface = ByteBufUtil.getBytes(Http2CodecUtil.connectionPrefaceBuf());
+      byte[] emptySettings = {0, 0, 0, 4, 0, 0, 0, 0, 0};
+      // A server ignores frames of an unknown type. Without a payload they are slow to read.
+      byte[] frames = new byte[9 << 17];
+      for (int index = 3; index < frames.length; index += 9) {
+        frames[index] = 0x7f;
+      }
+      try (var _ =
+              new GrpcServer(services, loops, loops.trackGrpcConnections(Duration.ofMinutes(1)));
+          Socket socket = new Socket(TestServer.HOST, port)) {
+        socket.getOutputStream().write(preface);
+        socket.getOutputStream().write(emptySettings);
+        while (loops.takeInputDelayMicros() == 0) {
+          socket.getOutputStream().write(frames);
+        }
+      } finally {
+        loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
+        services.close();
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false, 1", "2, false, 1", "4, false, 2", "2, true, 2", "4, true, 4"})
+  void usesOverHalfOfTheProcessorsOnlyWhileShedding(
+      int processorCount, boolean isShedding, int expectedCount) {
+    assertThat(ApiEventLoops.computeMaxRunningCount(processorCount, isShedding))
+        .isEqualTo(expectedCount);
   }
 
   private static Channel startEchoServer(ApiEventLoops loops) throws InterruptedException {

@@ -2,8 +2,10 @@ package com.nightjar.skyway.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.server.security.Scope;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
@@ -14,6 +16,25 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
 class EarlyRefusalMetricsTest {
+  @Test
+  void recoveringNodeRefusesAndCountsSubmissionWithoutReadingIt(@TempDir Path directory)
+      throws Exception {
+    try (TestServer server = TestServer.startSecure(directory)) {
+      TestClient authority =
+          TestClient.connect(server, HttpClient.Version.HTTP_1_1)
+              .withToken(server.signToken("faa", Scope.values()));
+      authority.submitPlan(TestServer.createFlight("faa", "flight", 1));
+      server.getReplica().setFailure(new RequestException(ErrorCode.UNAVAILABLE, "recovering"));
+
+      TestClient.Reply reply = authority.sendPost("/v1/plans", new byte[] {'{'});
+
+      reply.assertError(503, "the node does not serve; recovering");
+      assertThat(reply.getHeader("retry-after")).isEqualTo("1");
+      assertThat(authority.sendGet("/metrics").response().body())
+          .contains("skyway_api_submissions_total 2");
+    }
+  }
+
   @Test
   void countsEachEarlyRefusalOnceIfItsTokenIsValid(@TempDir Path directory) throws Exception {
     try (TestServer server = TestServer.startSecure(directory)) {

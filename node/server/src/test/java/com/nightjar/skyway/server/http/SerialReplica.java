@@ -312,15 +312,19 @@ public final class SerialReplica implements ReplicaService, AutoCloseable {
 
   @Override
   public NodeStatus getStatus() {
-    return new NodeStatus(
-        failure == null,
-        failure == null ? "" : failure.getMessage(),
-        0,
-        0,
-        new ReplicationStatus(true, !isStale, 1, "", List.of()),
-        new EngineStatistics(0, 0, 0, 0, 0, 0, 0, 0, List.of(), List.of()),
-        new MemoryStatus(1 << 30, MemoryLevel.NORMAL, "test", MemoryLevel.NORMAL),
-        Map.of("refused_plans", 0L));
+    RequestException failure = this.failure;
+    boolean isServing = failure == null || failure.getCode() != ErrorCode.UNAVAILABLE;
+    NodeStatus status =
+        new NodeStatus(
+            isServing,
+            isServing ? "" : failure.getMessage(),
+            0,
+            0,
+            new ReplicationStatus(true, !isStale, 1, "", List.of()),
+            new EngineStatistics(0, 0, 0, 0, 0, 0, 0, 0, List.of(), List.of()),
+            new MemoryStatus(1 << 30, MemoryLevel.NORMAL, "test", MemoryLevel.NORMAL),
+            Map.of("refused_plans", 0L));
+    return failure != null && isServing ? status.withHealthProblem(failure.getMessage()) : status;
   }
 
   @Override

@@ -107,3 +107,13 @@ The protobuf file, the OpenAPI file, the options, the metrics and the public Jav
 
 Clearances differ as intended: 0.3.0's `skyway clearance` cannot parse `too_early`, and exits with 4. The changelog lacked the denial `unmerged_part`, two removed fields of `/v1/status`, the removed Java
 methods and the client's new module path, and now has them. Its three upgrade lists had to be interleaved by the reader, and are now one procedure with additions.
+
+## The scripts of 0.4.0's reports, at 1415772a
+
+| scripts | result |
+|---|---|
+| salvage and restore | 16 of 16 pass, and both checks of the hourly backup |
+| late requests, closures, zones and flights | 26 of 26 pass, and the four further checks of zones |
+| answers and access | 17 of 18 pass, and the checks of the Python client and of large HTTP/2 answers. `resent_batch_is_reported_as_not_saved` has no result, because no token expires during its resend any more; `test_client_faults.py` has that case |
+
+Nineteen of them first had no result, because three concurrent runs shared their ports and overloaded the machine. They passed when they ran alone. No control was run.

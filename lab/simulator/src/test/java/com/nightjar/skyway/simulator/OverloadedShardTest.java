@@ -165,6 +165,23 @@ final class OverloadedShardTest {
     load.assertAllDecided(List.of(load.script.sendPlan(load.senders.getFirst(), flight)));
   }
 
+  @Test
+  void refusesPassedOnPlanOnceOverloadedNodeHasRefusedItsCopyToo() {
+    ShardLoad load = new ShardLoad(3, 3);
+    SimulatedNode home = load.senders.getFirst();
+    load.partNodes.forEach(SimulatedNode::crashNode);
+    setCostFactor(load.script.cluster.listGroup(home), 130);
+    for (int index = 0; index < 2_000; index++) {
+      load.script.sendPlan(load.script.getNode(2, 0), load.createLocalFlight(home));
+      load.script.loop.runFor(ShardLoad.PLAN_INTERVAL_MICROS);
+    }
+    home.getProcess().listThreads().stream().skip(2).forEach(thread -> thread.stallFor(900_000));
+
+    var exchange = load.script.sendPlan(load.script.getNode(2, 0), load.createCrossingFlight(home));
+
+    assertThat(load.script.awaitError(exchange)).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
   /** Its clients are faster at another region. */
   @Test
   void answers503IfOnlyThisNodeIsSecondsBehind() {

@@ -1,6 +1,7 @@
 package com.nightjar.skyway.replica.coordinator;
 
 import com.nightjar.skyway.model.BinaryReader;
+import com.nightjar.skyway.model.ClusterVersion;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.replica.IntervalTimer;
@@ -32,8 +33,8 @@ final class RemoteCalls {
   /** A request or its response may be lost although the node is healthy. */
   private static final long RESEND_INTERVAL_MICROS = 1_000_000;
 
-  /** A node refuses all its copies of a call at once. */
-  private static final long REFUSAL_TIMEOUT_MICROS = 50_000;
+  /** After one copy's refusal, another may still wait in a backlog, and then for its credits. */
+  private static final long REFUSAL_TIMEOUT_MICROS = 3_000_000;
 
   private static final long MIN_WRITE_TIMEOUT_MICROS = 900_000;
   private static final long TIMEOUT_MICROS = 6_000_000;
@@ -53,8 +54,8 @@ final class RemoteCalls {
     int node;
     long sendMicros;
 
-    /** The copies sent, less those that are known never to save a plan. */
-    int openCopyCount;
+    /** The node of each copy, less those of the copies that are known never to save a plan. */
+    final List<Integer> openCopyNodes = new ArrayList<>(1);
 
     /** The nodes that refused the plan because they lack a shard that this node reaches. */
     final Set<Integer> disconnectedNodes = new HashSet<>();
@@ -173,6 +174,7 @@ final class RemoteCalls {
       // A handoff returns to this node, whose own long step is no failure.
       boolean isResponsive = node == config.nodeIndex() || directory.isResponsive(node);
       if (nowMicros > call.deadlineMicros
+          || (call.isRefused && !call.openCopyNodes.stream().allMatch(directory::mayAnswer))
           || (!isResponsive && !mayAwaitSilentShard(call, nowMicros))) {
         expiredCalls.add(call);
         iterator.remove();
@@ -205,7 +207,7 @@ final class RemoteCalls {
   private void sendCall(long callId, Call<?> call, int node, long nowMicros) {
     call.node = node;
     call.sendMicros = nowMicros;
-    call.openCopyCount++;
+    call.openCopyNodes.add(node);
     outbox.sendToNode(node, new PeerMessage.Request(call.partition, worker, callId, call.request));
   }
 
@@ -233,7 +235,7 @@ final class RemoteCalls {
   private void handleError(
       int senderNode, long callId, Call<?> call, ErrorCode code, String message) {
     if (code != ErrorCode.OUTCOME_UNKNOWN) {
-      call.openCopyCount--;
+      call.openCopyNodes.remove(Integer.valueOf(senderNode));
     }
     boolean isSenderDisconnected =
         code == ErrorCode.UNAVAILABLE && isRefusalForReachableShard(call, message);
@@ -252,11 +254,14 @@ final class RemoteCalls {
       }
     }
     // One copy's refusal says nothing of the others, so the call waits for their answers.
-    boolean mayBeSaved = call.openCopyCount > 0 && call.canSavePlan();
-    if (mayBeSaved && code != ErrorCode.OUTCOME_UNKNOWN) {
+    boolean mayBeSaved = !call.openCopyNodes.isEmpty() && call.canSavePlan();
+    if (mayBeSaved
+        && code != ErrorCode.OUTCOME_UNKNOWN
+        && registry.isVersionActive(ClusterVersion.V6)) {
       if (senderNode == call.node && !call.isRefused) {
         call.isRefused = true;
-        call.deadlineMicros = registry.getMonotonicMicros() + REFUSAL_TIMEOUT_MICROS;
+        call.deadlineMicros =
+            Math.min(call.deadlineMicros, registry.getMonotonicMicros() + REFUSAL_TIMEOUT_MICROS);
       }
       return;
     }

@@ -198,12 +198,22 @@ public final class ShardDirectory {
         .map(region -> config.topology().getNodeIndex(shard, region))
         .flatMap(node -> Stream.ofNullable(registry.getLoads().findReport(node)))
         .max(Comparator.comparingLong(NodeLoads.Received::atMicros))
-        .filter(latest ->
-            nowMicros - latest.atMicros() < MAX_OVERLOAD_SILENCE_MICROS
-                && latest.report().isHealthy()
-                && latest.report().grant() instanceof Grant grant
-                && grant.isCongested())
+        .filter(this::showsOverload)
         .isPresent();
+  }
+
+  /** Returns whether {@code node} is responsive, or probably silent only because of an overload. */
+  public boolean mayAnswer(int node) {
+    return isResponsive(node)
+        || (registry.getLoads().findReport(node) instanceof NodeLoads.Received latest
+            && showsOverload(latest));
+  }
+
+  private boolean showsOverload(NodeLoads.Received latest) {
+    return nowMicros - latest.atMicros() < MAX_OVERLOAD_SILENCE_MICROS
+        && latest.report().isHealthy()
+        && latest.report().grant() instanceof Grant grant
+        && grant.isCongested();
   }
 
   /** Returns the {@link LoadReport#partPermille} of {@code shard}. The own shard has no limit. */

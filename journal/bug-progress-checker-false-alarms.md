@@ -23,3 +23,7 @@ In this seed the peer's report ended one poll before the node's.
 The status now has the incarnations that a member knows, and a node is exempt exactly while some member has known a suspension above the incarnation of its last vote.
 That is stricter too: a peer's outdated report of a suspension used to exempt a node that had since recovered.
 `ProgressCheckerTest.attestsSuspendedNodeWhenRepairCoincidesWithItsNotice` stalls the node at 20 offsets around its notice. The earlier check fails it.
+
+**A suspension that was reported late.** In seed 70000008 a peer reported a suspension 40 ms after the repair, because a status is up to 50 ms old. The check had already listed the suspended nodes.
+It now lists them after the 0.5 s in which such a node must stop voting. A suspension by then still rests on silence from before the repair, and a later one still fails the seed.
+The test is `attestsNodeWhoseSuspensionIsReportedJustAfterRepair`.

@@ -130,27 +130,25 @@ final class ProgressChecker {
 
   /** Calls {@link #resolveKnownIssues} at most once per group, before the first probe. */
   private void waitForRecovery() {
-    List<SimulatedNode> suspendedVoters =
-        listRepairedNodes().stream()
-            .filter(node -> node.isVoting() && exemptions.isSuspended(node))
-            .toList();
     long noticeDeadlineMicros = cluster.getLoop().getNowMicros() + SUSPENSION_NOTICE_MICROS;
     if (!waitUntilAllVote(OPERATOR_DELAY_MICROS)) {
       cluster.listGroups().forEach(this::resolveKnownIssues);
-    } else if (!suspendedVoters.isEmpty()
+    } else if (listRepairedNodes().stream().anyMatch(exemptions::mayBeSuspended)
         && cluster.getLoop().getNowMicros() < noticeDeadlineMicros) {
       cluster.getLoop().runFor(noticeDeadlineMicros - cluster.getLoop().getNowMicros());
-      resolveEarlierSuspensions(suspendedVoters);
+      resolveEarlierSuspensions();
     }
   }
 
   /**
-   * A node that was suspended before the repair votes until a frame tells it so. A group is exempt
-   * only if no other node of its majority has stopped voting.
+   * A node that was suspended for its silence before the repair votes until a frame tells it so. A
+   * group is exempt only if no other node of its majority has stopped voting.
    */
-  private void resolveEarlierSuspensions(List<SimulatedNode> suspendedVoters) {
+  private void resolveEarlierSuspensions() {
     List<SimulatedNode> notifiedNodes =
-        suspendedVoters.stream().filter(node -> !node.isVoting()).toList();
+        listRepairedNodes().stream()
+            .filter(node -> !node.isVoting() && exemptions.isSuspended(node))
+            .toList();
     if (notifiedNodes.isEmpty()
         || waitUntilAllVote(OPERATOR_DELAY_MICROS - SUSPENSION_NOTICE_MICROS)) {
       return;

@@ -94,6 +94,12 @@ final class RecoveryExemptions {
     return history.vote != null && history.suspendedIncarnation > history.vote.incarnation();
   }
 
+  /** A suspension for silence alone, without a refused connection or a SIGTERM, is not exempt. */
+  boolean mayBeSuspended(SimulatedNode node) {
+    return node.hasRefusedConnection()
+        || cluster.listGroup(node).stream().anyMatch(terminatedNodes::contains);
+  }
+
   private boolean hasVotedInThisBoot(SimulatedNode node) {
     return !node.hasDamagedDisk()
         && getHistory(node).vote instanceof LastVote vote
@@ -159,17 +165,14 @@ final class RecoveryExemptions {
     recordSuspensions(node, status.recovery().knownIncarnations());
   }
 
-  /** A suspension for silence alone, without a refused connection or a SIGTERM, is not exempt. */
   private void recordSuspensions(SimulatedNode observer, List<Long> incarnations) {
     if (incarnations.stream().noneMatch(RecoveryStatus::isSuspension)) {
       return;
     }
     List<SimulatedNode> group = cluster.listGroup(observer);
-    boolean hasTerminatedMember = group.stream().anyMatch(terminatedNodes::contains);
     for (int member = 0; member < group.size(); member++) {
       SimulatedNode node = group.get(member);
-      if (RecoveryStatus.isSuspension(incarnations.get(member))
-          && (hasTerminatedMember || node.hasRefusedConnection())) {
+      if (RecoveryStatus.isSuspension(incarnations.get(member)) && mayBeSuspended(node)) {
         NodeHistory history = getHistory(node);
         history.suspendedIncarnation =
             Math.max(history.suspendedIncarnation, incarnations.get(member));

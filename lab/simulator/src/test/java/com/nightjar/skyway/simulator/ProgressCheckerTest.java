@@ -91,6 +91,21 @@ final class ProgressCheckerTest {
   }
 
   @Test
+  void attestsNodeWhoseSuspensionIsReportedJustAfterRepair() {
+    script.cluster.getNetwork().setFilter((sender, receiver, _) -> sender == 1 || receiver == 1);
+    script.loop.runFor(2 * ScriptedCluster.SECOND_MICROS);
+    script.cluster.getNodes().forEach(node -> node.reportRefusedConnection(1));
+    script.loop.runUntil(
+        () -> !script.getNode(0, 0).getRecoveryStatus().suspendedMembers().isEmpty(),
+        ScriptedCluster.SECOND_MICROS);
+    script.getNode(0, 2).crashNode();
+    script.cluster.getNetwork().setFilter((_, _, _) -> false);
+    checker.requireMajorityProgress(script.cluster.getNodes().subList(0, 2));
+
+    assertThat(checker.getCounters()).containsEntry("attested_groups", 1L);
+  }
+
+  @Test
   void findsSuspensionThatFollowsRepair() {
     script.cluster.getNetwork().setFilter((sender, receiver, _) -> sender == 1 || receiver == 1);
     script.loop.scheduleTask(

@@ -158,6 +158,11 @@ public final class JsonInput {
         ResponseJson.MAPPER.reader(DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY));
   }
 
+  /** Reads any value as a document of its own. Only its syntax is checked. */
+  public byte[] readDocumentBytes() throws IOException {
+    return scanner.copyValue(ResponseJson.MAPPER.reader());
+  }
+
   public UUID readUuid() throws IOException {
     try {
       return UUID.fromString(readString());

@@ -10,6 +10,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.HexFormat;
 
 /**
@@ -193,6 +194,13 @@ final class JsonScanner {
   /** Parses the current integer, or raises {@link NumberFormatException}. */
   long parseLong() {
     return tokenEnd - tokenStart == 1 ? bytes[tokenStart] - '0' : Long.parseLong(getText());
+  }
+
+  /** Consumes the whole value at the current token, and returns its text. */
+  byte[] copyValue(ObjectReader reader) throws IOException {
+    int startOffset = tokenStart;
+    JsonNode _ = readTree(reader);
+    return Arrays.copyOfRange(bytes, startOffset, tokenEnd);
   }
 
   /** Reads the whole value at the current token with Jackson. */

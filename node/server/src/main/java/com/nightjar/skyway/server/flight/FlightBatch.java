@@ -5,7 +5,6 @@ import com.nightjar.skyway.api.FlightAnswer;
 import com.nightjar.skyway.api.FlightBatchAnswer;
 import com.nightjar.skyway.api.JsonInput;
 import com.nightjar.skyway.api.PlanReader;
-import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.model.Amendment;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.Plan;
@@ -53,10 +52,7 @@ public final class FlightBatch {
     List<byte[]> flights = List.of();
     JsonInput.Fields fields = input.startObject(FIELDS);
     while (fields.advanceField()) {
-      flights =
-          input.readList(
-              element -> ResponseJson.formatResponse(element.readTree()),
-              FlightBatchAnswer.MAX_FLIGHT_COUNT);
+      flights = input.readList(JsonInput::readDocumentBytes, FlightBatchAnswer.MAX_FLIGHT_COUNT);
     }
     fields.requireFields(FIELDS);
     return flights.stream()

@@ -31,6 +31,7 @@ import com.nightjar.skyway.server.security.Caller;
 import com.nightjar.skyway.server.service.ApiServices;
 import java.lang.management.ManagementFactory;
 import java.net.http.HttpClient;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -277,6 +278,24 @@ class DelayedFilingTest {
             .isEqualTo(PlanStatus.EXCLUDED);
       }
     }
+  }
+
+  @Test
+  void refusesOnlyTheFlightOfBatchThatRepeatsField() throws Exception {
+    String plan =
+        new String(
+            ResponseJson.formatResponse(createOrder("order", 1, 50, 0)), StandardCharsets.UTF_8);
+    String body = "{\"flights\": [{\"plan\": %s, \"plan\": %1$s}, \"text\", {\"plan\": %1$s}]}";
+
+    List<FlightBatchAnswer.Result> results =
+        client
+            .sendPost("/v1/flights/batch", body.formatted(plan).getBytes(StandardCharsets.UTF_8))
+            .parseSuccess(FlightBatchAnswer.class)
+            .results();
+
+    assertThat(results.get(0).error().message()).isEqualTo("plan is repeated");
+    assertThat(results.get(1).error().message()).contains("\"text\"");
+    assertThat(results.get(2).flight().verdict().status()).isEqualTo(PlanStatus.ADMITTED);
   }
 
   private static Plan createOrder(String reference, int units, int noiseDb, int slotCount) {

@@ -18,7 +18,7 @@ final class ArrivalStatistics {
    */
   private static final long MAX_LATENESS_MICROS = 8_000;
 
-  /** The longest time that a bottleneck is assumed to take for one packet. */
+  /** One packet adds at most this to the queue, so that a single step of the delay is none. */
   private static final long MAX_PACKET_MICROS = 5_000;
 
   /** Exceeds the drift between two clocks, unless one is slewed; see {@link #limitQueueDelay}. */
@@ -136,8 +136,7 @@ final class ArrivalStatistics {
     long riseMicros = (long) arrivalGapMicros - sendGapMicros;
     double decayMicros = Math.max(0, arrivalGapMicros) * QUEUE_DECAY_RATE;
     latenessMicros = Math.max(0, latenessMicros + riseMicros - decayMicros);
-    queueMicros =
-        Math.max(0, queueMicros + (riseMicros > MAX_PACKET_MICROS ? 0 : riseMicros) - decayMicros);
+    queueMicros = Math.max(0, queueMicros + Math.min(riseMicros, MAX_PACKET_MICROS) - decayMicros);
   }
 
   /** Is the mean of geometrically distributed lengths, but single losses cannot hide long runs. */

@@ -191,6 +191,11 @@ public final class Link {
     return sendBuffer.getInFlightCount() == 0 ? 0 : nowMicros - progressMicros;
   }
 
+  /** Returns the time since the last packet arrived. */
+  long getSilenceMicros(long nowMicros) {
+    return nowMicros - arrivalMicros;
+  }
+
   /** Returns the smoothed round-trip time, or 0 before the first acknowledgement. */
   public long getRoundTripMicros() {
     return congestion.getRoundTripMicros();

@@ -59,9 +59,12 @@ public final class PathValidator {
 
   /** Invalidates a stalled path, and probes the sizes that are not validated. */
   public void checkPath(long nowMicros) {
+    // Retransmissions take round trips, but a peer sends some packet all the time.
     long timeoutMicros =
         Math.min(
-            MIN_STALL_TIMEOUT_MICROS + STALL_ROUND_TRIP_COUNT * link.getRoundTripMicros(),
+            link.getSilenceMicros(nowMicros) > MIN_STALL_TIMEOUT_MICROS
+                ? MIN_STALL_TIMEOUT_MICROS / 2 + link.getRoundTripMicros()
+                : MIN_STALL_TIMEOUT_MICROS + STALL_ROUND_TRIP_COUNT * link.getRoundTripMicros(),
             MAX_STALL_TIMEOUT_MICROS);
     if (maxPacketBytes > 0
         && Math.min(link.getStallMicros(nowMicros), nowMicros - validatedMicros) > timeoutMicros) {

@@ -54,6 +54,17 @@ final class PathValidatorTest {
     assertThat(validator.getMaxPacketBytes()).isZero();
   }
 
+  /** The second carrier must deliver a packet before the peer counts as unreachable. */
+  @Test
+  void invalidatesSilentPathWithoutWaitingForRetransmissions() {
+    pair.runFor(SECOND_MICROS);
+    pair.first.path.lossRate = 1;
+    pair.second.path.lossRate = 1;
+    pair.runFor(280_000);
+
+    assertThat(validator.getMaxPacketBytes()).isZero();
+  }
+
   @Test
   void keepsLossyPathValid() {
     pair.first.path.lossRate = 0.1;

@@ -56,6 +56,7 @@ final class FetchResponder {
   void addRequest(int peer, FetchRequest request) {
     Key key = new Key(peer, request.stream());
     LinkBacklog backlog = peers.getLink(peer).backlog;
+    backlog.recordFetch();
     if (backlog.isNarrow(CHUNK_BYTES)) {
       // The bulk connection may share the bottleneck. The peer repeats an unanswered request.
       responses.remove(key);

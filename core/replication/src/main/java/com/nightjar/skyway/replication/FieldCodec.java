@@ -8,7 +8,7 @@ import java.util.List;
 final class FieldCodec {
   private static final EntryKind[] ENTRY_KINDS = EntryKind.values();
   private static final int BALLOT_FOLLOWS_FLAG = 0x80;
-  private static final int MIN_ENTRY_BYTES = 1 + Long.BYTES + Integer.BYTES;
+  static final int MIN_ENTRY_BYTES = 1 + Long.BYTES + Integer.BYTES;
   private static final long MAX_INDEX = 1L << 60;
 
   private final int memberCount;

@@ -129,7 +129,8 @@ final class FrameSender {
     return isDue(outbox.sentAtMicros + intervalMicros)
         || isVoteDue(outbox)
         || outbox.sentChangeCount != member.changeCount
-        || !outbox.requests.isEmpty();
+        || !outbox.requests.isEmpty()
+        || link.payloadSender.isFragmentDue(clock.getNowMicros());
   }
 
   private boolean isVoteDue(Outbox outbox) {
@@ -206,6 +207,7 @@ final class FrameSender {
   }
 
   private void sendLiveFrame(PeerLink link, Outbox outbox, FrameFactory.SharedFields shared) {
+    link.payloadSender.sendDueFragment(clock.getNowMicros(), bytes -> sendMessage(link, bytes));
     List<Segment> segments = new ArrayList<>(2);
     int remainingBytes = MAX_LIVE_ENTRY_BYTES;
     int pushBytes = link.backlog.getPushBytes();
@@ -221,8 +223,9 @@ final class FrameSender {
                 .get(stream)
                 .createNextSegment(
                     leaders.get(stream).stream,
-                    link.getStreamReport(stream),
-                    Math.min(remainingBytes, pushBytes));
+                    link,
+                    Math.min(remainingBytes, pushBytes),
+                    clock.getNowMicros());
         segments.add(segment);
         remainingBytes -= segment.getByteCount();
         pushBytes -= segment.getByteCount();
@@ -231,13 +234,16 @@ final class FrameSender {
     long gapMicros = clock.getNowMicros() - outbox.sentAtMicros;
     Frame frame =
         frames.createFrame(link, shared, gapMicros, false, segments, outbox.requests, List.of());
-    ByteBuffer encoded = codec.encodeFrame(frame);
-    link.backlog.recordMessage(encoded.remaining());
-    environment.sendFrame(link.peer, encoded);
+    sendMessage(link, link.payloadSender.encodeFrame(frame, codec));
     outbox.requests.clear();
     outbox.voteDeadlineMicros = Long.MAX_VALUE;
     outbox.sentVoteCount = voteCount;
     outbox.sentAtMicros = clock.getNowMicros();
     outbox.sentChangeCount = member.changeCount;
+  }
+
+  private void sendMessage(PeerLink link, ByteBuffer message) {
+    link.backlog.recordMessage(message.remaining());
+    environment.sendFrame(link.peer, message);
   }
 }

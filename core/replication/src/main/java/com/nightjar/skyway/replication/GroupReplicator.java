@@ -3,6 +3,7 @@ package com.nightjar.skyway.replication;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Connects the parts of one member, and fixes the order in which they run. */
 final class GroupReplicator implements Replicator {
@@ -31,6 +32,7 @@ final class GroupReplicator implements Replicator {
   private final FenceController fences;
   private final WatermarkLead leads;
   private final AppendBudget budget;
+  private final PayloadStager stager;
   private final TakeoverPredictor takeovers;
   private final AppendPolicy appends;
   private final LeadershipPolicy policy;
@@ -73,8 +75,9 @@ final class GroupReplicator implements Replicator {
     detector = new FailureDetector(member, clock, peers, health, streams);
     fences = new FenceController(member, streams, votes, detector);
     leads = new WatermarkLead(member, clock, peers, health);
-    budget = new AppendBudget(member, clock, peers);
+    stager = new PayloadStager(member, clock, peers);
     takeovers = new TakeoverPredictor(member, clock, peers, ownLeader);
+    budget = new AppendBudget(member, clock, peers, takeovers);
     appends = new AppendPolicy(member, clock, peers, health, ownLeader, writer, budget, takeovers);
     policy = new LeadershipPolicy(member, clock, health, detector, catchUp);
     relays = new RelaySelector(member, peers, health, streams);
@@ -171,7 +174,10 @@ final class GroupReplicator implements Replicator {
       throw new IllegalArgumentException(
           "peer " + peer + " is not another member of a group of " + member.memberCount);
     }
-    Frame frame = decoder.decodeFrame(buffer);
+    Frame frame = peers.getLink(peer).payloadAssembler.decodeMessage(buffer, decoder);
+    if (frame == null) {
+      return;
+    }
     startStep();
     if (!Epochs.acceptFrame(streams, frame)) {
       return;
@@ -328,6 +334,13 @@ final class GroupReplicator implements Replicator {
   @Override
   public long getLowestAppendPosition() {
     return ownLeader.getLowestAppendPosition();
+  }
+
+  @Override
+  public boolean stagePayload(
+      Object key, int byteCount, boolean isUrgent, Supplier<byte[]> encoder) {
+    clock.updateNow();
+    return stager.stagePayload(key, byteCount, isUrgent, encoder);
   }
 
   @Override

@@ -30,11 +30,24 @@ final class LinkBacklog {
 
   private static final long MAX_FRAME_INTERVAL_MICROS = 50_000;
 
+  /** While the peer catches up, appends get this share of the capacity, and fetches the rest. */
+  private static final double CATCH_UP_APPEND_SHARE = 0.8;
+
+  /**
+   * A catch-up has ended once the peer has voted for this long without a fetch or withheld entries.
+   */
+  private static final long CATCH_UP_TIMEOUT_MICROS = 1_000_000;
+
   private LinkState state = LinkState.UNCONGESTED;
   private long delayedAtMicros = Timing.DISTANT_PAST_MICROS;
   private boolean isEchoDelayed;
   private long addedBytes;
   private long withheldBytes;
+  private long catchUpEndMicros = Timing.DISTANT_PAST_MICROS;
+  private long refreshedAtMicros;
+
+  /** The queue that the appends alone would form at their share, or -1 without a catch-up. */
+  private double catchUpQueueBytes = -1;
 
   void setState(LinkState newState, long nowMicros) {
     state = newState;
@@ -53,6 +66,42 @@ final class LinkBacklog {
   /** Counts a message that the last state does not include. */
   void recordMessage(int byteCount) {
     addedBytes += byteCount;
+  }
+
+  /**
+   * The fetches of a returning peer fill whatever capacity is free. So until they end, the backlog
+   * does not show whether the appends fit, and these are limited by their rate instead.
+   */
+  void refreshCatchUp(boolean isReturning, long appendedBytes, long nowMicros) {
+    if (isReturning || (isCatchingUp() && withheldBytes > FRAME_BYTES)) {
+      catchUpEndMicros = nowMicros + CATCH_UP_TIMEOUT_MICROS;
+    }
+    double drainedBytes = getAppendBytesPerMicro() * Math.max(1, nowMicros - refreshedAtMicros);
+    catchUpQueueBytes =
+        nowMicros < catchUpEndMicros
+            ? Math.max(0, catchUpQueueBytes + appendedBytes - drainedBytes)
+            : -1;
+    refreshedAtMicros = nowMicros;
+  }
+
+  void recordFetch() {
+    if (isCatchingUp()) {
+      catchUpEndMicros = refreshedAtMicros + CATCH_UP_TIMEOUT_MICROS;
+    }
+  }
+
+  boolean isCatchingUp() {
+    return catchUpQueueBytes >= 0;
+  }
+
+  /** Returns the backlog that the appends cause during a catch-up. */
+  long getCatchUpMicros() {
+    return (long) (catchUpQueueBytes / getAppendBytesPerMicro());
+  }
+
+  /** Returns how many bytes may be appended during a catch-up. */
+  long getCatchUpAppendBytes() {
+    return (int) (MAX_APPEND_MICROS * getAppendBytesPerMicro() - catchUpQueueBytes);
   }
 
   /** Sets how much of this member's own stream has not been sent. */
@@ -101,6 +150,10 @@ final class LinkBacklog {
   /** Returns the shortest gap between two frames. */
   long getFrameIntervalMicros() {
     return Math.min((long) (FRAME_BYTES / getBytesPerMicro()), MAX_FRAME_INTERVAL_MICROS);
+  }
+
+  private double getAppendBytesPerMicro() {
+    return CATCH_UP_APPEND_SHARE * getBytesPerMicro();
   }
 
   private int getFreeBytes(long limitMicros) {

@@ -10,6 +10,8 @@ final class PeerLink {
   final int peer;
   final DelayEstimator delay = new DelayEstimator();
   final LinkBacklog backlog = new LinkBacklog();
+  final PayloadSender payloadSender = new PayloadSender();
+  final PayloadAssembler payloadAssembler = new PayloadAssembler();
   final LagHistory lags = new LagHistory();
 
   /** The lags by the monotonic clocks, which a step of a position clock does not raise. */
@@ -84,6 +86,7 @@ final class PeerLink {
           clocks.echoedMicros()
               + Math.min(delay.getMinRoundTripMicros(), Timing.MAX_SUSPICION_TIMEOUT_MICROS)
               + Timing.REACHABILITY_TIMEOUT_MICROS;
+      payloadSender.window.releaseBatches(this);
     }
     adoptReport(frame.report());
     return true;

@@ -30,7 +30,8 @@ final class PushCursor {
         : 0;
   }
 
-  Segment createNextSegment(StreamReplica stream, StreamReport peerReport, int maxBytes) {
+  Segment createNextSegment(StreamReplica stream, PeerLink link, int maxBytes, long nowMicros) {
+    StreamReport peerReport = link.getStreamReport(stream.stream);
     StreamLog log = stream.log;
     if (!isActive || !log.containsEntry(sentIndex, sentBallot)) {
       long commonIndex = log.findCommonIndex(peerReport.tail());
@@ -46,6 +47,10 @@ final class PushCursor {
     Segment segment =
         stream.createSegment(
             sentIndex, getUnsentBytes(log) <= MAX_EXEMPT_BYTES ? MAX_EXEMPT_BYTES : maxBytes);
+    int readyBytes = link.payloadSender.countBytesBeforeTransfer(segment, nowMicros);
+    if (readyBytes >= 0) {
+      segment = stream.createSegment(sentIndex, readyBytes);
+    }
     sentIndex = segment.getLastIndex();
     sentBallot = log.getBallot(sentIndex);
     sentWatermark = stream.getWatermark();

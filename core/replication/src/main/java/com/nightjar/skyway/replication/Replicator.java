@@ -1,6 +1,7 @@
 package com.nightjar.skyway.replication;
 
 import java.nio.ByteBuffer;
+import java.util.function.Supplier;
 
 /**
  * One member's deterministic replication state machine. Member i owns stream i. One thread makes
@@ -138,6 +139,14 @@ public interface Replicator {
    * every inherited horizon and entry.
    */
   long getLowestAppendPosition();
+
+  /**
+   * Returns whether a payload of about {@code byteCount} bytes may be appended now without filling
+   * a link. Until then the payload travels ahead in fragments, and the caller must repeat the call
+   * with an equal {@code key} every few milliseconds. One payload travels at a time, and an urgent
+   * one displaces another. Requires cluster version 6.
+   */
+  boolean stagePayload(Object key, int byteCount, boolean isUrgent, Supplier<byte[]> encoder);
 
   /** Appends to this member's own stream. Requires {@link #canAppend}. */
   void appendEntry(long position, byte[] payload);

@@ -5,6 +5,9 @@ public final class Replicators {
   /** The largest payload that {@link Replicator#appendEntry} accepts. */
   public static final int MAX_PAYLOAD_BYTES = 4 << 20;
 
+  /** A larger payload needs {@link Replicator#stagePayload}. */
+  public static final int MAX_UNSTAGED_BYTES = PayloadWindow.INITIAL_BYTES;
+
   /** The largest group. Frames describe sets of members as 32-bit masks. */
   public static final int MAX_MEMBER_COUNT = 32;
 

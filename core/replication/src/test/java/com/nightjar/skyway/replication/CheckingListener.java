@@ -58,6 +58,11 @@ final class CheckingListener implements ReplicationListener<SimulatedEntry> {
   @Override
   public SimulatedEntry onEntrySeen(int stream, long position, byte[] payload) {
     SimulatedEntry entry = new SimulatedEntry(ByteBuffer.wrap(payload).getLong(), stream, position);
+    checker.requireInvariant(
+        payload.length <= Replicators.MAX_UNSTAGED_BYTES
+            || Arrays.equals(payload, SimulatedMember.createPayload(entry.id(), payload.length)),
+        "a large payload is intact",
+        entry);
     checker.requireInvariant(seenIds.add(entry.id()), "each entry is seen once", entry);
     undecidedEntries.add(entry);
     return entry;

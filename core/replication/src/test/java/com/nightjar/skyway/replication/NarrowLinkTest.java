@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntBinaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -159,6 +160,48 @@ class NarrowLinkTest {
     assertThat(measureCommitRate(group, group.members)).isGreaterThan(300);
   }
 
+  /** Each member's appends take 300 kB/s of its links. */
+  @ParameterizedTest
+  @CsvSource({"380000, 1700, 30", "310000, 1450, 60"})
+  void catchesUpWithSpareCapacityAndBoundedShareOfTheRest(
+      long bytesPerSecond, int minCommitsPerSecond, int maxSeconds) {
+    SimulatedGroup group = startBusyGroup(SECOND_MICROS, bytesPerSecond);
+    group.runFor(3 * SECOND_MICROS);
+    group.getMember(2).crashProcess();
+    group.runFor(4 * SECOND_MICROS);
+    group.getMember(2).startProcess();
+
+    Map<Long, Long> commits = group.getMember(0).listener.commitTimesMicros;
+    for (int second = 0; !group.getMember(2).canAppend(); second++) {
+      int startCount = commits.size();
+      group.runFor(SECOND_MICROS);
+      assertThat(commits.size() - startCount).isGreaterThan(minCommitsPerSecond);
+      assertThat(second).isLessThan(maxSeconds);
+    }
+  }
+
+  /** The links' capacity falls to a fifth of their traffic. */
+  @ParameterizedTest
+  @CsvSource({"50000, 2100000", "1000000, 3000000"})
+  void stopsAppendingBeforeTheNewCapacityIsMeasured(long maxQueueMicros, long maxLagMicros) {
+    SimulatedGroup group = startBusyGroup(maxQueueMicros, 60_000);
+
+    assertThat(group.measureMaxLagMicros(group.members, 4 * SECOND_MICROS))
+        .isLessThan(maxLagMicros);
+    assertThat(measureCommitRate(group, group.members)).isGreaterThan(400);
+  }
+
+  /**
+   * Open bug: see docs/known-issues.md. What was appended before the first echo must still pass.
+   */
+  @Test
+  void lagsBeyondTheLimitWhenCapacityFallsToOneFifth() {
+    SimulatedGroup group = startBusyGroup(SECOND_MICROS, 60_000);
+
+    assertThat(group.measureMaxLagMicros(group.members, 4 * SECOND_MICROS))
+        .isGreaterThan(MAX_LAG_MICROS);
+  }
+
   @Test
   void limitsNoLinkForPausesJitterOrLongerRoutes() {
     SimulatedGroup group = startLoadedGroup(3);
@@ -212,6 +255,18 @@ class NarrowLinkTest {
     group.payloadBytes = PAYLOAD_BYTES;
     group.appendIntervalMicros = SECOND_MICROS / APPENDS_PER_SECOND / memberCount;
     group.runFor(SECOND_MICROS);
+    return group;
+  }
+
+  private static SimulatedGroup startBusyGroup(long maxQueueMicros, long bytesPerSecond) {
+    SimulatedGroup group = SimulatedGroup.startGroup(3);
+    new SimulatedConnections(group).maxQueueMicros = maxQueueMicros;
+    group.payloadBytes = 260;
+    group.appendIntervalMicros = SECOND_MICROS / 3_000;
+    group.network.scaleDelays(1.5);
+    group.runFor(SECOND_MICROS);
+    group.network.bottleneckIndex = Bottleneck.EACH_LINK.createIndexFunction();
+    group.network.bottleneckBytesPerSecond = bytesPerSecond;
     return group;
   }
 

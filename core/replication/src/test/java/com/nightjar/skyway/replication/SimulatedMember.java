@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 
 /** One member's machine: its disk, its clocks and the process that currently runs on it. */
@@ -144,11 +145,38 @@ final class SimulatedMember implements ReplicationEnvironment {
     long lowestMicros = Positions.getMicros(replicator.getLowestAppendPosition()) + 1;
     long micros = Math.max(replicator.getClockMicros() + leadMicros, lowestMicros);
     SimulatedEntry entry = group.createEntry(index, (micros << 10) | index);
-    // A link would send zeros as a delta, unlike the bytes of a plan.
-    byte[] payload = new byte[payloadBytes];
-    new SplittableRandom(entry.id()).nextBytes(payload);
-    replicator.appendEntry(entry.position(), ByteBuffer.wrap(payload).putLong(entry.id()).array());
+    replicator.appendEntry(entry.position(), createPayload(entry.id(), payloadBytes));
     return entry;
+  }
+
+  /** Stages a payload as the sequencer does, and passes its entry to {@code listener}. */
+  void appendLargeEntry(int payloadBytes, Consumer<SimulatedEntry> listener) {
+    appendLargeEntry(payloadBytes, /* isUrgent= */ false, listener);
+  }
+
+  void appendLargeEntry(int payloadBytes, boolean isUrgent, Consumer<SimulatedEntry> listener) {
+    long id = group.createEntry(index, 0).id();
+    stagePayload(id, isUrgent, createPayload(id, payloadBytes), listener);
+  }
+
+  private void stagePayload(
+      long id, boolean isUrgent, byte[] payload, Consumer<SimulatedEntry> listener) {
+    if (!canAppend() || !replicator.stagePayload(id, payload.length, isUrgent, () -> payload)) {
+      scheduleTask(10_000, () -> stagePayload(id, isUrgent, payload, listener));
+      return;
+    }
+    long lowestMicros = Positions.getMicros(replicator.getLowestAppendPosition()) + 1;
+    long micros = Math.max(replicator.getClockMicros(), lowestMicros);
+    long position = group.createEntry(index, (micros << 10) | index).position();
+    replicator.appendEntry(position, payload.clone());
+    listener.accept(new SimulatedEntry(id, index, position));
+  }
+
+  static byte[] createPayload(long id, int byteCount) {
+    // A link would send zeros as a delta, unlike the bytes of a plan.
+    byte[] payload = new byte[byteCount];
+    new SplittableRandom(id).nextBytes(payload);
+    return ByteBuffer.wrap(payload).putLong(id).array();
   }
 
   /** Runs {@code task} later in the current process, after any pause, unless it has crashed. */

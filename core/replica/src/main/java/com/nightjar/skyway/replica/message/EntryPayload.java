@@ -51,6 +51,11 @@ public record EntryPayload(EncodedPlan plan, int[] zones, int[] partNodes) {
         Replicators.MAX_PAYLOAD_BYTES);
   }
 
+  /** Returns whether the plan's entry travels to the peers before it gets a position. */
+  public static boolean needsStaging(EncodedPlan plan) {
+    return plan.content().length > Replicators.MAX_UNSTAGED_BYTES;
+  }
+
   public static EntryPayload readFrom(BinaryReader reader) {
     long version = reader.readVarint();
     if (version != VERSION) {

@@ -7,8 +7,10 @@ public sealed interface SequencerMessage {
   /**
    * Asks for an attempt. The plan's home partition gets {@link WorkerMessage.ProposalRefused} if
    * none is made.
+   *
+   * @param isStagedFirst whether the plan is large and urgent, and so precedes other large ones
    */
-  record Propose(Proposal proposal) implements SequencerMessage {}
+  record Propose(Proposal proposal, boolean isStagedFirst) implements SequencerMessage {}
 
   /** Asks a peer to take over the node's stream, before a shutdown. */
   record StartHandover() implements SequencerMessage {}

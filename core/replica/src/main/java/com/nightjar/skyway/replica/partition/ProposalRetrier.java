@@ -85,7 +85,9 @@ final class ProposalRetrier {
     plan.proposalCount++;
     plan.openProposals.add(proposal);
     plan.lastProposalMicros = nowMicros;
-    environment.postToSequencer(new SequencerMessage.Propose(proposal));
+    boolean isStagedFirst =
+        EntryPayload.needsStaging(submit.plan()) && plan.getPriority().isUrgent();
+    environment.postToSequencer(new SequencerMessage.Propose(proposal, isStagedFirst));
   }
 
   /**

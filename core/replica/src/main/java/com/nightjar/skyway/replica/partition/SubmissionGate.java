@@ -14,6 +14,7 @@ import com.nightjar.skyway.model.RetentionEdit;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.replica.MemoryLevel;
 import com.nightjar.skyway.replica.Submission;
+import com.nightjar.skyway.replica.message.EntryPayload;
 import com.nightjar.skyway.replica.message.PartitionRequest;
 import com.nightjar.skyway.replica.status.Counter;
 import com.nightjar.skyway.replica.status.Counters;
@@ -32,6 +33,10 @@ final class SubmissionGate {
   private static final long MAX_LINK_WAIT_MICROS = 1_500_000;
 
   private static final long MAX_ELECTION_WAIT_MICROS = 600_000;
+
+  /** Leaves time for the commit before the timeout of the acknowledgement. */
+  private static final long MAX_STAGING_MICROS =
+      PendingSubmissions.MIN_ACKNOWLEDGEMENT_TIMEOUT_MICROS - 1_000_000;
 
   private static final long MAX_STAMP_LEAD_MICROS = 1_000_000;
 
@@ -147,9 +152,10 @@ final class SubmissionGate {
    * for the end of an election.
    */
   boolean mayAwaitLinks(PendingPlan plan) {
+    long maxMicros = registry.hasLimitedLinks() ? MAX_LINK_WAIT_MICROS : MAX_ELECTION_WAIT_MICROS;
     return health.isHealthy()
         && health.getMonotonicMicros() - plan.startMicros
-            < (registry.hasLimitedLinks() ? MAX_LINK_WAIT_MICROS : MAX_ELECTION_WAIT_MICROS);
+            < (isStaged(plan) ? MAX_STAGING_MICROS : maxMicros);
   }
 
   /** A repetition has no effect. */
@@ -180,12 +186,25 @@ final class SubmissionGate {
     if (health.isHealthy() && isNearDeadline(plan.submit.until())) {
       return Submission.createExpiredError();
     }
+    if (health.isHealthy()
+        && isStaged(plan)
+        && health.getMonotonicMicros() - plan.startMicros >= MAX_STAGING_MICROS) {
+      return new RequestException(
+          ErrorCode.OVERLOADED,
+          "the links to other regions did not carry the plan's %d bytes in %d ms; the plan is not saved"
+              .formatted(plan.submit.plan().content().length, MAX_STAGING_MICROS / 1_000));
+    }
     return health.isHealthy()
             && health.isExpired(plan.submit.expiryMicros() - MAX_STAMP_LEAD_MICROS)
         ? new RequestException(
             ErrorCode.UNAVAILABLE,
             "the plan got no position before its filing deadline; this attempt is not saved")
         : health.createUnavailableError();
+  }
+
+  private boolean isStaged(PendingPlan plan) {
+    return EntryPayload.needsStaging(plan.submit.plan())
+        && registry.isVersionActive(ClusterVersion.V6);
   }
 
   /** With several shards, {@link PartCredits} limits a backlog, and spares the small operators. */

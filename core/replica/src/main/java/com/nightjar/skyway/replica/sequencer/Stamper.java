@@ -68,8 +68,22 @@ final class Stamper {
   }
 
   void appendEntry(long position, EntryPayload payload) {
+    replicator.appendEntry(position, encodePayload(payload));
+  }
+
+  /** See {@link Replicator#stagePayload}. */
+  boolean stageProposal(Proposal proposal, boolean isUrgent) {
+    EncodedPlan plan = proposal.payload().plan();
+    return replicator.stagePayload(
+        plan.id(),
+        plan.content().length,
+        isUrgent,
+        () -> encodePayload(addClockOffset(proposal).payload()));
+  }
+
+  private byte[] encodePayload(EntryPayload payload) {
     payloadWriter.clear();
     payload.writeTo(payloadWriter);
-    replicator.appendEntry(position, payloadWriter.toByteArray());
+    return payloadWriter.toByteArray();
   }
 }

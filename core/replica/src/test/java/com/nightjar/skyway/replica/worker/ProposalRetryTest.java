@@ -6,6 +6,7 @@ import com.nightjar.skyway.engine.Engines;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.AirspaceConfig;
 import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.ClusterVersion;
 import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.model.ConfigurationEdit;
 import com.nightjar.skyway.model.EncodedPlan;
@@ -32,6 +33,7 @@ import com.nightjar.skyway.replica.Submission;
 import com.nightjar.skyway.replica.message.EntryPayload;
 import com.nightjar.skyway.replica.message.NodeEnvironment;
 import com.nightjar.skyway.replica.message.PartitionRequest;
+import com.nightjar.skyway.replica.message.Proposal;
 import com.nightjar.skyway.replica.message.SequencerMessage;
 import com.nightjar.skyway.replica.message.StreamEvent;
 import com.nightjar.skyway.replica.message.WorkerMessage;
@@ -46,8 +48,11 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A plan is submitted to a worker whose sequencer answers nothing. */
 final class ProposalRetryTest implements NodeEnvironment, ResponseHandler<Acknowledgement> {
@@ -166,6 +171,38 @@ final class ProposalRetryTest implements NodeEnvironment, ResponseHandler<Acknow
     assertThat(errorCodes).isEmpty();
     advanceTime(200_000);
     assertThat(errorCodes).containsExactly(ErrorCode.OUTCOME_UNKNOWN);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"V5, UNAVAILABLE, 12", "V6, OVERLOADED, 80"})
+  void proposesLargePlanAgainWhileItIsStaged(
+      ClusterVersion version, ErrorCode expectedCode, int expectedRetryCount) {
+    registry.publishClusterVersion(version);
+    isTimeoutExpected = true;
+    List<Reservation> reservations =
+        LongStream.range(0, 5_000)
+            .map(index -> START_SECONDS + 600 + 120 * index)
+            .mapToObj(start ->
+                new Reservation(
+                    CellSet.of(0x8926cb91287ffffL), 1, Window.ofSeconds(start, start + 60)))
+            .toList();
+    Plan plan =
+        new Plan("operator", "large", 1, Noise.SILENT, false, reservations, List.of(), List.of());
+    EncodedPlan encoded = PlanCodec.encodePlan(plan, airspace);
+    worker.handleMessage(
+        new WorkerMessage.SubmitPlan(
+            Submission.create(plan, encoded, airspace, Positions.ORIGIN, 10_000, false),
+            ResponseHandlers.createHandler(
+                this::onResult, error -> errorCodes.add(error.getCode()))));
+
+    for (int step = 0; step < 90 && errorCodes.isEmpty(); step++) {
+      Proposal proposal = proposals.get(proposedIds.lastIndexOf(encoded.id())).proposal();
+      worker.handleMessage(new WorkerMessage.ProposalRefused(0, proposal));
+      advanceTime(50_000);
+    }
+
+    assertThat(errorCodes).containsExactly(expectedCode);
+    assertThat(proposedIds).filteredOn(encoded.id()::equals).hasSize(1 + expectedRetryCount);
   }
 
   /** A check that fails only for a new plan gives the deadline 0, which any attempt exceeds. */

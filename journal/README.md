@@ -29,6 +29,8 @@ The two `recovery-model-*.patch` files are separate changes to the C++ model of 
 | | [lagging-node](lagging-node.md) | Why did a node that fell behind stay behind? |
 | | [datagram-links](datagram-links.md) | How does a lost packet cost no round trip? |
 | | [saturated-links](saturated-links.md) | How does a saturated link keep deciding? |
+| | [large-payloads](large-payloads.md) | How does a large plan cross a narrow link? |
+| | [five-silent-regions](five-silent-regions.md) | Why do five silent regions delay the other seven? |
 | | [congestion-control](congestion-control.md) | How does TCP keep its rate under loss? |
 | | [overload-control](overload-control.md) | When does a node refuse plans, and whose? |
 | | [early-refusal](early-refusal.md) | How does an overload end with its cause? |

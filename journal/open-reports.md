@@ -4,7 +4,6 @@ Independent testers (models) reproduced these on real processes. Lost data, wron
 
 | report | what goes wrong | cause |
 |---|---|---|
-| limits 9 | One plan of 950 kB on links of 5 Mbit/s costs the majority | An entry is never split, and reports wait behind it |
 
 ## Leads on the fixes of 0.5.0
 

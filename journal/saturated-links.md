@@ -82,13 +82,11 @@ A tester (a model) ran three secure regions, with every answer checked by the ou
 | faults | result |
 |---|---|
 | 2,000 operations/s; one region's links at 1.2 Mbit/s | about 90% decided meanwhile, and normal within 2 s |
-| all links at 2.5 Mbit/s with a queue of 1 s; a node killed and restarted | The other two decided everything until it voted. Then 100 to 640 plans a second for 3 s, and a p99 of 7.8 s. **Open** |
+| all links at 2.5 Mbit/s with a queue of 1 s; a node killed and restarted | The other two decided everything until it voted. Then 100 to 640 plans a second for 3 s, and a p99 of 7.8 s; [fixed](bug-rejoin-over-full-links.md) |
 | the same at half the rate and 1.45 Mbit/s | The node did not catch up until the cap ended, and the others were not delayed |
 | 1,000/s; pauses of 250 ms and 3 s | normal within 2 s of each |
 | 0.9 Mbit/s, which is too little, and a pause of 1.2 s | about half decided, and normal 6 s after the cap |
 | the same without the pause, but with UDP blocked | hardly any verdict for 2 s, then about 80%, and normal 4 s after the cap |
-
-The open case was not traced. `AppendBudget` counts the unsent entries of a link from the moment its peer votes, and a push can start 2,048 entries behind, which takes about 2 s there.
 
 ## Details as built
 

@@ -16,3 +16,5 @@ Independent testers (models) read these, and nobody has run them. [The zones](bu
 - An archive writes its stubs before it frees space, and `reshard` drops provisional suspensions.
 - Under log writes of 3 s, `config token-keys` once timed out in a read between its steps. That was seen, not read.
 - No test expects the refusal of a flight with two height references.
+- After a salvage, a flight's early versions lack `current` although a later one is active. `salvage --lost-archive` once left a gap of one position, for which `inquiry` refused the archive directory. Both were seen.
+- A healthy cluster occasionally answers 503 "got no position in time", once for eight plans during a layout change beside short stalls. That was seen.

@@ -13,6 +13,8 @@ A plan's call lasts at least 900 ms while the node has a majority. A shard whose
 
 **Tests.** `OverloadedShardTest.refusesPassedOnPlansWith429AfterLongWait`, `refusesPassedOnPlanOnceOverloadedNodeHasRefusedItsCopyToo` and `decidesPassedOnPlanAfterStallOfAllDecidingThreadsOfItsHome`, and `ProposalRetryTest.awaitsMajorityAfterOwnStall`.
 
-**Result.** The tester's surge of 192,000 plans on four shared cores had 13 such answers, beside 86,507 of 429, in one run. My first version waited only 50 ms for the other refusals, and had 6,629: a repetition can wait in the callee's backlog until the first copy is refused.
+**Result.** The tester's surge of 192,000 plans on four shared cores had no 504, beside 53,544 answers of 429, in one run. My first version waited only 50 ms for the other refusals, and had 6,629: a repetition can wait in the callee's backlog until the first copy is refused.
+The second waited 3 s even for a crashed node, which delayed a plan in `LayoutScheduleTest`.
+Thirteen plans still got 503 "no position in time". That was not traced. The wait for a refusing sequencer counts from a plan's arrival, so a wait for credits may have used it up.
 
 **Cost.** If a congested shard fails as a whole, plans that touch it get 429 for 3 s before they get 503. A stall of all its nodes for over 900 ms, without earlier congestion, still looks like a failure.

@@ -13,4 +13,7 @@ Refusing every large plan without a dry run, as the tester suggested, would have
 
 **Tests.** `ManyConstraintsTest.scatteredFlightUnderManyCapsIsSuspendedWithinPeriod` and `forecastOfScatteredFlightUnderManyCapsTakesOneSlice`.
 
+**Result.** One node had 150 decided caps, and got 10 such flights a second. Another operator had 14 of 96 plans admitted before, and all 96 within 54 ms afterwards, in single runs that also differ in admission control.
+The tester's script passes, but the API now accepts only 18 of its caps, so it shows little. The two tests isolate the engine.
+
 **Cost.** A paused evaluation keeps up to one more copy of its footprint.

@@ -34,7 +34,7 @@ With several shards the credits then refuse the excess. With one, the gate refus
 
 ## In the simulator
 
-`ShardLoad` sends 1,000 crossing plans a second. After one second without cost, they need the given multiple of the shard's threads, for 5 s. Cells are the answers of 503, and of 504, to 5,000 plans, in one run each.
+`ShardLoad` sends 1,000 crossing plans a second. After one second without cost, they need the given multiple of the shard's threads, for 5 s. Cells are the answers of 503, and of 504, to 5,000 plans, in one run each during the development.
 
 | regions × shards | load | before | after | slowest verdict after |
 |---|---|---|---|---|

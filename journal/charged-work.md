@@ -38,6 +38,27 @@ An urgent request moves to a second *account* of its operator. Every queue and b
 The first attempt charged each request its operator's recent mean cost in advance (28a3a583). It worked in the model. On a node, eight operators at a hub still kept urgent calls at 388 ms, against 419 without it,
 because equal operators are never above their share. The window is a closed loop, and needs no estimate of the node's capacity.
 
+## Results
+
+The sweep ran on one secure node with a heap of 2,867 MiB and its index at 78%, on four cores that it shared with the load. Each case is a single run of 5 s, with 32 open requests from each of eight operators.
+Its p99 is over 80 to 160 urgent calls, so it is about their maximum. Up to 1.5 cores were stolen, mostly under 0.3. "Before" already has the urgent accounts and the fair workers.
+
+| load | urgent p99 before, ms | after |
+|---|---|---|
+| flights over H3 parents | 1,180 | 99; 110 |
+| amendments of large flights | 2,102, with refusals | 111; 111 |
+| exclusions at a hub | 419 | 144; 243 |
+| closures of 470,596 cells | 582 | 138 |
+| certificates; orders | 570; 649 | 214; 233 |
+| caps of 470,596 cells | 2,653 | **709** |
+| large flights over gRPC | | **369; 671** |
+| gRPC listings that nobody reads | | **423; 804** |
+| large dry runs over gRPC | | 50; **379** |
+| the other 35 loads | | 23 to 212 |
+
+In all 45 loads the node stayed healthy, and the small operator got every answer. Six loads also ran from one operator, at 47 to 151 ms. Three regions were not swept.
+Nine of the heaviest loads finished at most two of their own requests in the 5 s, so the sweep says little about their throughput.
+
 ## Costs
 
 - A node has at most about 4,000 of cost in flight in plans above ten usual costs: 44,000 a second at a round trip of 90 ms. Plans above the window, such as a cap over 15,000 cells without an end, go one at a time.
@@ -47,6 +68,8 @@ because equal operators are never above their share. The window is a closed loop
 
 ## What remains
 
+- Four loads miss 300 ms. Unread gRPC listings fill the heap with garbage, and caused full collections of 140 and 310 ms; the live data stayed under 1.7 GB. The cause is not established for the caps and the large
+  gRPC messages. Health checks were slow in some of the latter, and the event loops parse those messages.
 - An urgent plan that depends on a long evaluation waits for it, which can be seconds under a very large cap.
-- A hub's first burst starts before its cores have been seen.
+- A hub's first burst starts before its cores have been seen. In the hub's script, another operator still got 429 for 2 of 500 plans.
 - A body is charged before it is classified, so an operator's own large bodies can keep out its urgent ones above 40 kB.

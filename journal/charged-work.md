@@ -38,6 +38,9 @@ An urgent request moves to a second *account* of its operator. Every queue and b
 The first attempt charged each request its operator's recent mean cost in advance (28a3a583). It worked in the model. On a node, eight operators at a hub still kept urgent calls at 388 ms, against 419 without it,
 because equal operators are never above their share. The window is a closed loop, and needs no estimate of the node's capacity.
 
+**The urgent allowance first locked operators out.** Shifts of large flights passed their operator's debt as urgent, and each added to it. After 5 s of them, the sweep's operator got 429 from an idle node for over two minutes.
+That debt is now at most 4 s (`AdmissionPolicyTest.servesOperatorSoonAfterCostlyPlansThatClaimedUrgency`). The results below precede this change.
+
 ## Results
 
 The sweep ran on one secure node with a heap of 2,867 MiB and its index at 78%, on four cores that it shared with the load. Each case is a single run of 5 s, with 32 open requests from each of eight operators.

@@ -19,6 +19,9 @@ final class OperatorLimits {
 
   private static final double MAX_URGENT_DEBT_SECONDS = 2;
 
+  /** Urgent requests start despite that debt, and must not lock their operator out for minutes. */
+  private static final double MAX_EXCESS_DEBT_SECONDS = 4;
+
   private final TokenBucket urgentBucket = new TokenBucket(/* burstSeconds= */ 0.1);
   private final TokenBucket bucket = new TokenBucket(/* burstSeconds= */ 0.05);
   private final TokenBucket excessBucket = new TokenBucket(/* burstSeconds= */ 0.25);
@@ -63,7 +66,10 @@ final class OperatorLimits {
   }
 
   void chargeExcess(double excess) {
-    excessBucket.removeTokens(Math.min(excess, EXCESS_RATE * MAX_DEBT_SECONDS));
+    if (excess > 0) {
+      excessBucket.removeTokens(Math.min(excess, EXCESS_RATE * MAX_DEBT_SECONDS));
+      excessBucket.limitDebt(EXCESS_RATE * MAX_EXCESS_DEBT_SECONDS);
+    }
   }
 
   /** Assumes the highest excess that a body of {@code byteCount} can have. */

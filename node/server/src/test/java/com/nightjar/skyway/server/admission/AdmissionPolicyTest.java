@@ -385,6 +385,20 @@ final class AdmissionPolicyTest {
     assertThat(requests.getLast().startMillis).isEqualTo(1_001);
   }
 
+  @Test
+  void servesOperatorSoonAfterCostlyPlansThatClaimedUrgency() {
+    runLoad(
+        20_000,
+        millis -> {
+          if (millis <= 5_000 && millis % 5 == 0) {
+            sendRequest("acme", 500, new TestContent(200, true, true, 0, millis));
+          } else if (millis == 19_000) {
+            sendRequest("acme", 1);
+          }
+        });
+    assertThat(requests.getLast().isStarted()).isTrue();
+  }
+
   private void runLoad(int durationMillis, IntConsumer sender) {
     for (nowMillis = 1; nowMillis <= durationMillis; nowMillis++) {
       List<Runnable> dueTasks = List.copyOf(nextStepTasks);

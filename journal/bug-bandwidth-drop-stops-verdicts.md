@@ -18,6 +18,7 @@ A blocked path was left only after 200 ms and two round trips, when the peer had
 **Failed.** With the rule only for links without a measured capacity, the second row was 2.5 to 3.4 s: the first backlog that a link reports is too low.
 
 **Remains.** What is appended in the first round trip and 100 ms must pass. After a fall to a fifth that exceeds the lag of 1.5 s at which nodes answer 503. A fall to 40% stays below it.
-Three real nodes whose links fell from 1.1 to 0.28 Mbit/s, with a queue of 1 s, decided nothing in the 8 s of the run. The simulation lacks their TCP fallback and its probes, which are the suspects; a test of one link did not show it. Blocking UDP under them caused no 503.
+**On real nodes the gain is not shown.** Three whose links fell from 1.1 to 0.28 Mbit/s, with a queue of 1 s, decided nothing for 8 s before these changes, and for at least 9 s after them, in single runs.
+The simulation lacks their TCP fallback and its probes. Keeping a path valid for 2 s while it has a queue gave 7 s, and was not kept. Blocking UDP under them caused no 503 in three tries.
 
 **Tests.** `NarrowLinkTest.stopsAppendingBeforeTheNewCapacityIsMeasured` and `PathValidatorTest.invalidatesSilentPathWithoutWaitingForRetransmissions`. `lagsBeyondTheLimitWhenCapacityFallsToOneFifth` shows what remains.

@@ -1,9 +1,6 @@
 # Reports on 0.4.0 without an attempted fix
 
-Independent testers (models) reproduced these on real processes. Lost data, wrong answers, security and crashes came first. None has a test in this tree yet. The causes are the testers'.
-
-| report | what goes wrong | cause |
-|---|---|---|
+None is left.
 
 ## Leads on the fixes of 0.5.0
 

@@ -25,8 +25,8 @@ Damage that no peer can supply, in a descriptor or an index, sets only the store
 
 ## Limits
 
-- A partition that reads a damaged block stands still for the repair: a few round trips, or up to 15 s without a peer.
-- The scrub does not read the index, the runs, the stubs or the log. Their checksums are tested when a read or a compaction uses them.
+- A partition whose evaluation reads a damaged block [stands still](bug-evaluation-waits-for-block-repair.md) for the repair. Requests do not.
+- The other files have [their own scrubs](bug-scrub-omits-indexes-and-log.md).
 - A pass over 170 GB takes two days. That figure is calculated.
 - Blocks in a range with a deferred attempt, as during another shard's outage, are not repaired until it is decided.
 - The simulator has no files, so only unit tests and real processes cover this.

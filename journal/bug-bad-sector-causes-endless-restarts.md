@@ -20,7 +20,7 @@ Two independent testers (models) made one sector return EIO, by flipping a bit b
 
 **Tests.** `test_node_with_an_unreadable_file_recovers_from_its_peers` has three more files. `failedReadOfMappedRunIsCorruption` truncates a mapped run, in interpreted and in compiled code, and `checkpointsAccumulateNoMappingsOfDescriptors` counts mappings. The testers' scripts showed the restarts on 0.4.0.
 
-`test_node_returns_after_damage_to_any_file` flips, truncates or deletes each of 17 kinds of file on a stopped node; CI runs 6 of the 51 cases.
+The [damage sweep](damage-sweep.md) covers every kind of file.
 
 **Cost.** A random lookup of a stored plan by position took these CPU times, in three alternating runs on a busy machine. The lookup of an absent id, which a new plan makes, did not change.
 
@@ -30,5 +30,3 @@ Two independent testers (models) made one sector return EIO, by flipping a bit b
 | 3,000,000 | 3.4 to 4.1 µs | 12.6 to 14.9 µs | 5.0 to 6.6 µs |
 
 The cache alone was a wrong guess: the lower levels of a search miss it, so the reader now also keeps the last position of each page.
-
-**Remains.** The scrub still reads only blocks and descriptors, so other damage is found when it is used.

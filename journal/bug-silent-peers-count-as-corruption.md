@@ -1,7 +1,7 @@
 # A block repair waits for silent peers, and then discards the store
 
 Reports: v4 leads 13 and 14, v4 core 9, K14
-Status: partly fixed
+Status: fixed
 
 Independent testers (models) showed three faults of the [block repair](block-repair.md).
 
@@ -15,6 +15,6 @@ Independent testers (models) showed three faults of the [block repair](block-rep
 
 **Rejected.** Fetching from all peers at once moves up to 11 times 16 MiB. Waiting until every peer has refused would hang a node beside one dead region, when its peers have archived the range.
 
-**Remains.** The partition that reads the block still waits for the repair, which is now two queries to the nearest live peer. If a majority is silent for 120 s, a running node exits, and keeps its store.
+The wait of other requests for a repair has [its own file](bug-evaluation-waits-for-block-repair.md).
 
 **Tests.** `PeerPlanFetcherTest` and `scrubReportsRunAboveRepairLimitAsCorruption`. The testers' scripts showed all three on 0.4.0.

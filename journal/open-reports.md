@@ -6,8 +6,6 @@ None is left.
 
 Independent testers (models) read these, and nobody has run them. [The zones](bug-zone-matching-regressions.md) and [the clients](client-fault-sweep.md) have their own.
 
-- `SetAsideBlocks` takes a sparse file's length for its size, so after an archive it may free blocks although both stores fit.
-- A block repair may wait for ever for peers that moved while the node was down.
 - After a rollback, `salvage` may report healthy recycled logs as unknown content.
 - A failed `--adopt` leaves placeholders of lost changes, which `StoreSource.isFromAdoption` does not filter.
 - An archive writes its stubs before it frees space, and `reshard` drops provisional suspensions.

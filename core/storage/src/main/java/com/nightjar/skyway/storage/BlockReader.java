@@ -19,6 +19,7 @@ final class BlockReader implements Closeable {
   private final FileChannel dataChannel;
   private final DescriptorReader descriptors;
   private final RepairedBlocks repairedBlocks;
+  private final RepairQueue repairs = new RepairQueue();
   private volatile long blockCount;
   private volatile Checkpoint checkpoint = Checkpoint.EMPTY;
   private volatile LongPredicate repairBlock = _ -> false;
@@ -87,6 +88,11 @@ final class BlockReader implements Closeable {
     descriptors.clearCache();
   }
 
+  /** See {@link DescriptorReader#scrubDescriptors}. */
+  void scrubDescriptors(ScrubPacer pacer) throws IOException {
+    descriptors.scrubDescriptors(blockCount, pacer);
+  }
+
   /** Returns whether a block may have been freed. The one at the end of the range never is. */
   boolean isBlockRemoved(long index, ArchivedRange range) {
     long lastPosition = readDescriptor(index).lastPosition();
@@ -102,12 +108,13 @@ final class BlockReader implements Closeable {
   }
 
   /**
-   * Waits for the repair of a damaged block. Returns an empty block for one that was freed during
-   * the caller's read.
+   * Waits for the repair of a damaged block, except in {@link RepairQueue#readWithoutWaiting}.
+   * Returns an empty block for one that was freed during the caller's read.
    */
   PlanBlock readBlock(BlockDescriptor descriptor) {
+    repairs.requireNoPendingRepair(descriptor);
     PlanBlock block = findIntactBlock(descriptor);
-    if (block == null && repairBlock.test(findBlockIndex(descriptor.lastPosition()))) {
+    if (block == null && repairs.runRepair(descriptor, () -> repairUnlessSubstituted(descriptor))) {
       block = findIntactBlock(descriptor);
     }
     return block != null ? block : requireOriginal(descriptor);
@@ -148,6 +155,16 @@ final class BlockReader implements Closeable {
     }
   }
 
+  /** The repair of a neighbour may have included the block. */
+  private boolean repairUnlessSubstituted(BlockDescriptor descriptor) {
+    try {
+      return repairedBlocks.findBlock(descriptor) != null
+          || repairBlock.test(findBlockIndex(descriptor.lastPosition()));
+    } catch (IOException exception) {
+      throw new UncheckedIOException("cannot read a repaired block of " + dataFile, exception);
+    }
+  }
+
   private @Nullable PlanBlock readOriginal(BlockDescriptor descriptor) throws IOException {
     ByteBuffer buffer = ByteBuffer.allocate(descriptor.byteCount());
     return DurableFiles.readFully(dataChannel, buffer, descriptor.offset())
@@ -163,6 +180,7 @@ final class BlockReader implements Closeable {
 
   @Override
   public void close() throws IOException {
+    repairs.close();
     dataChannel.close();
     descriptors.close();
   }

@@ -1,16 +1,11 @@
 package com.nightjar.skyway.storage;
 
-import com.sun.nio.file.ExtendedOpenOption;
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.OpenOption;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import org.slf4j.LoggerFactory;
 
@@ -20,7 +15,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class BlockScrubber {
   private static final int STEP_BYTES = 1 << 20;
-  private static final int ALIGNMENT_BYTES = LogFrame.BLOCK_BYTES;
 
   private final PlanStore store;
   private final BlockReader blocks;
@@ -114,38 +108,34 @@ public final class BlockScrubber {
     if (descriptors.isEmpty()) {
       return List.of();
     }
-    long startOffset = descriptors.getFirst().offset() / ALIGNMENT_BYTES * ALIGNMENT_BYTES;
-    long endOffset = descriptors.getLast().offset() + descriptors.getLast().byteCount();
-    try (Arena arena = Arena.ofConfined();
-        FileChannel channel = FileChannel.open(blocks.getDataFile(), selectOpenOptions())) {
-      ByteBuffer content =
-          arena
-              .allocate(
-                  Math.ceilDiv(endOffset - startOffset, ALIGNMENT_BYTES) * ALIGNMENT_BYTES,
-                  ALIGNMENT_BYTES)
-              .asByteBuffer();
-      try {
-        var _ = channel.read(content, startOffset);
-      } catch (IOException _) {
-        // A bad sector fails the whole read.
-        return descriptors.stream()
-            .filter(descriptor -> blocks.findIntactBlock(descriptor) == null)
-            .toList();
-      }
-      return descriptors.stream()
-          .filter(descriptor ->
-              DurableFiles.computeChecksum(
-                      content.clear(),
-                      (int) (descriptor.offset() - startOffset),
-                      descriptor.byteCount())
-                  != descriptor.checksum())
-          .toList();
+    ReadCheck.requireSize(blocks.getDataFile(), 0);
+    try (FileChannel channel = ReadCheck.openUncached(blocks.getDataFile())) {
+      return listDamagedBlocks(channel, descriptors);
     }
   }
 
-  private Set<OpenOption> selectOpenOptions() throws IOException {
-    return ALIGNMENT_BYTES % Files.getFileStore(blocks.getDataFile()).getBlockSize() == 0
-        ? Set.of(StandardOpenOption.READ, ExtendedOpenOption.DIRECT)
-        : Set.of(StandardOpenOption.READ);
+  private static List<BlockDescriptor> listDamagedBlocks(
+      FileChannel channel, List<BlockDescriptor> descriptors) {
+    long startOffset = descriptors.getFirst().offset();
+    int byteCount =
+        (int) (descriptors.getLast().offset() + descriptors.getLast().byteCount() - startOffset);
+    try {
+      ByteBuffer content =
+          ByteBuffer.wrap(
+              Arrays.copyOf(ReadCheck.readAligned(channel, startOffset, byteCount), byteCount));
+      return descriptors.stream()
+          .filter(descriptor ->
+              DurableFiles.computeChecksum(
+                      content, (int) (descriptor.offset() - startOffset), descriptor.byteCount())
+                  != descriptor.checksum())
+          .toList();
+    } catch (IOException _) {
+      // A bad sector fails the whole read.
+      return descriptors.size() == 1
+          ? descriptors
+          : descriptors.stream()
+              .flatMap(descriptor -> listDamagedBlocks(channel, List.of(descriptor)).stream())
+              .toList();
+    }
   }
 }

@@ -99,6 +99,27 @@ final class DescriptorReader implements Closeable {
     return positions.get(pageNumber);
   }
 
+  /** Checks the first {@code blockCount} descriptors on the disk. */
+  void scrubDescriptors(long blockCount, ScrubPacer pacer) throws IOException {
+    ReadCheck.requireSize(file, blockCount * BlockDescriptor.BYTES);
+    int stepCount = ReadCheck.STEP_BYTES / BlockDescriptor.BYTES;
+    for (long firstIndex = 0; firstIndex < blockCount; firstIndex += stepCount) {
+      int byteCount = (int) Math.min(stepCount, blockCount - firstIndex) * BlockDescriptor.BYTES;
+      ByteBuffer content =
+          ByteBuffer.allocate(byteCount)
+              .put(0, ReadCheck.readUncached(file, firstIndex * BlockDescriptor.BYTES, byteCount));
+      for (int offset = 0; offset < byteCount; offset += BlockDescriptor.BYTES) {
+        if (BlockDescriptor.decodeDescriptor(content.slice(offset, BlockDescriptor.BYTES))
+            == null) {
+          throw new CorruptDataException(
+              file,
+              "checksum mismatch in descriptor " + (firstIndex + offset / BlockDescriptor.BYTES));
+        }
+      }
+      pacer.waitAfterRead(byteCount);
+    }
+  }
+
   /** Makes the next reads see the file. */
   void clearCache() {
     IntStream.range(0, CACHED_PAGE_COUNT).forEach(slot -> pages.set(slot, null));

@@ -490,6 +490,17 @@ public final class DiskPlanStore implements PlanStore, Closeable {
   }
 
   /**
+   * Checks the descriptors, the index and the stubs on the disk, and raises {@link
+   * CorruptDataException} for damage. Any thread may call it while the store is open.
+   */
+  public void scrubIndexes(ScrubPacer pacer) throws IOException {
+    blocks.scrubDescriptors(pacer);
+    ids.scrubRuns(pacer);
+    index.scrubFiles(pacer);
+    stubs.scrubFiles(pacer);
+  }
+
+  /**
    * Returns the plans for a peer's repair, or null unless all are durable and intact here. It
    * starts no repair, so two peers never wait for each other. Any thread may call it.
    */

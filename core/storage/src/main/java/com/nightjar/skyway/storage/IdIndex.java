@@ -81,8 +81,31 @@ final class IdIndex implements AutoCloseable {
   static void verifyRuns(Path directory, long runCount) throws IOException {
     for (Path file : selectRunFiles(directory, listFiles(directory), runCount)) {
       try (IdRun run = new IdRun(file)) {
-        run.verifyPages();
+        run.verifyPages(_ -> {});
       }
+    }
+  }
+
+  /** Checks the runs on the disk, and raises {@link CorruptDataException} for damage. */
+  void scrubRuns(ScrubPacer pacer) throws IOException {
+    for (IdRun run : listRuns().reversed()) {
+      try {
+        run.verifyPages(pacer);
+      } catch (CorruptDataException corruption) {
+        if (isCurrent(run)) {
+          throw corruption;
+        }
+      }
+    }
+  }
+
+  /** A merge can replace the file of a run before it replaces the run. */
+  private boolean isCurrent(IdRun run) {
+    if (!listRuns().contains(run)) {
+      return false;
+    }
+    synchronized (mergeLock) {
+      return listRuns().contains(run);
     }
   }
 

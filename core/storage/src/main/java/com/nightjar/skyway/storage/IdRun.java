@@ -4,11 +4,11 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.function.LongPredicate;
-import java.util.stream.LongStream;
 
 /**
  * An immutable, mapped file of {@link IdEntries}, in the unsigned order of their keys and then of
@@ -161,11 +161,17 @@ final class IdRun implements AutoCloseable {
     return entryCount / 2;
   }
 
-  /** Raises {@link CorruptDataException} for a damaged page. */
-  void verifyPages() {
-    verifyArray(FILTER_PAGE, layout.countFilterWords());
-    verifyArray(layout.getSamplePage(), 2 * Math.ceilDiv(entryCount, SAMPLE_INTERVAL));
-    verifyArray(layout.getEntryPage(), 2 * entryCount);
+  /** Reads the file from the disk, and raises {@link CorruptDataException} for a damaged page. */
+  void verifyPages(ScrubPacer pacer) throws IOException {
+    long sampleCount = Math.ceilDiv(entryCount, SAMPLE_INTERVAL);
+    try {
+      WordPages.scrubArray(file, 0, 2, pacer);
+      WordPages.scrubArray(file, FILTER_PAGE, layout.countFilterWords(), pacer);
+      WordPages.scrubArray(file, layout.getSamplePage(), 2 * sampleCount, pacer);
+      WordPages.scrubArray(file, layout.getEntryPage(), 2 * entryCount, pacer);
+    } catch (NoSuchFileException _) {
+      throw new CorruptDataException(file, "it is missing");
+    }
   }
 
   Cursor openCursor() {
@@ -218,11 +224,6 @@ final class IdRun implements AutoCloseable {
               int order = Long.compareUnsigned(array.readWord(wordIndex), key);
               return order == 0 ? array.readWord(wordIndex + 1) > position : order > 0;
             });
-  }
-
-  private void verifyArray(long firstPage, long wordCount) {
-    WordPages array = openArray(firstPage);
-    LongStream.range(0, wordCount).forEach(array::readWord);
   }
 
   private WordPages openArray(long firstPage) {

@@ -8,9 +8,12 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +35,7 @@ import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.SstFileReader;
 import org.rocksdb.SstFileWriter;
 import org.rocksdb.WriteOptions;
 
@@ -140,6 +144,40 @@ final class IndexDatabase implements AutoCloseable {
       database.verifyChecksum();
     } catch (RocksDBException exception) {
       throw convertException(exception);
+    }
+  }
+
+  /** Returns the committed size of the manifest, and of each table that the database uses. */
+  Map<Path, Long> listFiles() {
+    Map<Path, Long> sizeByFile = new HashMap<>();
+    ObjLongConsumer<String> addFile =
+        (name, byteCount) -> sizeByFile.put(directory.resolve(name.replace("/", "")), byteCount);
+    database
+        .getLiveFilesMetaData()
+        .forEach(table -> addFile.accept(table.fileName(), table.size()));
+    try {
+      RocksDB.LiveFiles live = database.getLiveFiles(/* flushMemtable= */ false);
+      live.files.stream()
+          .filter(name -> name.contains("MANIFEST-"))
+          .forEach(name -> addFile.accept(name, live.manifestFileSize));
+    } catch (RocksDBException exception) {
+      throw convertException(exception);
+    }
+    return sizeByFile;
+  }
+
+  /** Reads {@code table} from the disk, and raises {@link CorruptDataException} for damage. */
+  static void verifyTable(Path table) throws IOException {
+    Path directory = table.resolveSibling("");
+    try (LRUCache cache = new LRUCache(WRITE_BUFFER_BYTES);
+        BloomFilter filter = new BloomFilter(10);
+        Options options =
+            createOptions(cache, filter).setUseDirectReads(ReadCheck.hasAlignedBlocks(directory));
+        SstFileReader reader = new SstFileReader(options)) {
+      reader.open(table.toString());
+      reader.verifyChecksum();
+    } catch (RocksDBException exception) {
+      throw convertException(directory, exception);
     }
   }
 
@@ -286,6 +324,10 @@ final class IndexDatabase implements AutoCloseable {
 
   /** A file that the manifest names counts as corrupt too if it is missing or unreadable. */
   RuntimeException convertException(RocksDBException exception) {
+    return convertException(directory, exception);
+  }
+
+  private static RuntimeException convertException(Path directory, RocksDBException exception) {
     String message = String.valueOf(exception.getMessage());
     org.rocksdb.Status status = exception.getStatus();
     if ((status != null && status.getCode() == org.rocksdb.Status.Code.Corruption)

@@ -97,6 +97,23 @@ public final class LogReader {
     return reader.extents;
   }
 
+  /**
+   * Raises {@link CorruptDataException} unless {@code content} has the frames of {@code extent}.
+   * Later frames may be incomplete.
+   */
+  static void verifySegment(SegmentExtent extent, ByteBuffer content, StateIdentity identity)
+      throws IOException {
+    LogSegment segment = LogSegment.decodeHeader(extent.segment().file(), content, identity);
+    for (int offset = LogFrame.BLOCK_BYTES; offset < extent.endOffset(); ) {
+      ByteBuffer frame = LogFrame.findFrame(content, offset, segment);
+      if (frame == null) {
+        throw new CorruptDataException(segment.file(), "invalid frame at offset " + offset);
+      }
+      offset += LogFrame.roundUpToBlock(frame.limit());
+    }
+    checkUnwrittenSpace(segment, content, extent.endOffset());
+  }
+
   private void readSegment(Path file) throws IOException {
     ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file));
     LogSegment segment = LogSegment.decodeHeader(file, content, identity);

@@ -1,7 +1,6 @@
 package com.nightjar.skyway.storage;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
@@ -38,22 +37,23 @@ final class ManifestCheck {
     if (Files.notExists(currentFile)) {
       return;
     }
-    String name = Files.readString(currentFile, StandardCharsets.ISO_8859_1).strip();
+    String name =
+        new String(ReadCheck.readUncached(currentFile, 0, BLOCK_BYTES), StandardCharsets.ISO_8859_1)
+            .strip();
     if (!name.matches("MANIFEST-[0-9]{1,20}") || Files.notExists(databaseDirectory.resolve(name))) {
       throw new CorruptDataException(currentFile, "it names no existing manifest");
     }
     Path file = databaseDirectory.resolve(name);
     long fileBytes = Files.size(file);
-    try (InputStream input = Files.newInputStream(file)) {
-      for (long blockOffset = 0; blockOffset < fileBytes; blockOffset += BLOCK_BYTES) {
-        ByteBuffer block =
-            ByteBuffer.wrap(input.readNBytes(BLOCK_BYTES)).order(ByteOrder.LITTLE_ENDIAN);
-        int offset = skipIntactRecords(block);
-        boolean isLastBlock = blockOffset + BLOCK_BYTES >= fileBytes;
-        if (offset + HEADER_BYTES <= block.limit() && !(isLastBlock && isTornTail(block, offset))) {
-          throw new CorruptDataException(
-              file, "the record at offset " + (blockOffset + offset) + " is damaged");
-        }
+    for (long blockOffset = 0; blockOffset < fileBytes; blockOffset += BLOCK_BYTES) {
+      ByteBuffer block =
+          ByteBuffer.wrap(ReadCheck.readUncached(file, blockOffset, BLOCK_BYTES))
+              .order(ByteOrder.LITTLE_ENDIAN);
+      int offset = skipIntactRecords(block);
+      boolean isLastBlock = blockOffset + BLOCK_BYTES >= fileBytes;
+      if (offset + HEADER_BYTES <= block.limit() && !(isLastBlock && isTornTail(block, offset))) {
+        throw new CorruptDataException(
+            file, "the record at offset " + (blockOffset + offset) + " is damaged");
       }
     }
   }

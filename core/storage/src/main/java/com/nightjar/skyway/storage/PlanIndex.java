@@ -402,6 +402,11 @@ final class PlanIndex implements AutoCloseable {
     IdIndex.verifyRuns(directory, readRunCount());
   }
 
+  /** See {@link DatabaseScrubber#scrubFiles}. */
+  void scrubFiles(ScrubPacer pacer) throws IOException {
+    new DatabaseScrubber(directory, database::listFiles).scrubFiles(pacer);
+  }
+
   /** See {@link IndexDatabase#cancelCompactions}. */
   void cancelCompactions() {
     database.cancelCompactions();

@@ -54,15 +54,15 @@ final class SegmentPool implements AutoCloseable {
     this.worker = new BackgroundWorker("log-segments", failureHandler);
   }
 
-  /** Starts creating an empty, durable segment. */
+  /** Starts creating an empty, durable segment, which replaces any file with that number. */
   Future<LogSegment> prepareSegment(long number) {
     return worker.submitTask(() -> createSegment(number));
   }
 
   /** Starts removing {@code segment} from the log. Removals become durable in call order. */
   @SuppressWarnings("FutureReturnValueIgnored") // The worker reports a failure to its handler.
-  void releaseSegment(LogSegment segment) {
-    worker.submitTask(() -> recycleSegment(segment));
+  void releaseSegment(LogSegment segment, boolean isDamaged) {
+    worker.submitTask(() -> recycleSegment(segment, isDamaged));
   }
 
   /** Returns whether {@code content} has the value of unwritten space at {@code offset}. */
@@ -75,13 +75,15 @@ final class SegmentPool implements AutoCloseable {
     worker.close();
   }
 
-  private LogSegment recycleSegment(LogSegment segment) throws IOException {
-    if (segment.filledBytes() == segmentBytes && spareFiles.size() < MAX_SPARE_COUNT) {
+  private LogSegment recycleSegment(LogSegment segment, boolean isDamaged) throws IOException {
+    if (!isDamaged
+        && segment.filledBytes() == segmentBytes
+        && spareFiles.size() < MAX_SPARE_COUNT) {
       Path spareFile = resolveSpareFile(segment.salt());
       DurableFiles.renameFile(segment.file(), spareFile);
       spareFiles.add(new SpareFile(spareFile, segment.prefixes()));
     } else {
-      Files.delete(segment.file());
+      Files.deleteIfExists(segment.file());
       DurableFiles.syncPath(directory);
     }
     return segment;

@@ -21,9 +21,12 @@ final class SetAsideBlocks {
   /** A search for an intact block gives up after this many. A later checkpoint tries again. */
   private static final int MAX_EXAMINED_BLOCK_COUNT = 64;
 
+  private static final long UNKNOWN_BYTES = -1;
+
   private final Path directory;
   private final long reserveBytes;
   private long freedBytes;
+  private long dataBytes = UNKNOWN_BYTES;
   private boolean hasLoggedFailure;
 
   SetAsideBlocks(Path storeDirectory, long reserveBytes) {
@@ -38,7 +41,7 @@ final class SetAsideBlocks {
       // The copy needs about the same blocks, and less than that again for its index and image.
       if (Files.notExists(dataFile)
           || Files.getFileStore(dataFile).getUsableSpace() - reserveBytes
-              > 2 * (Files.size(dataFile) - freedBytes)) {
+              > 2 * getDataBytes(dataFile)) {
         return;
       }
       long endOffset = findCopiedBytes(store, position);
@@ -52,6 +55,7 @@ final class SetAsideBlocks {
           file.punchRange(freedBytes - freedBytes % LogFrame.BLOCK_BYTES, endOffset, () -> {});
         }
         freedBytes = endOffset;
+        dataBytes = UNKNOWN_BYTES;
       }
     } catch (CorruptDataException _) {
       // The search has met a damaged descriptor, which a later position passes.
@@ -62,6 +66,16 @@ final class SetAsideBlocks {
             .warn("cannot free the blocks in {}", directory, failure);
       }
     }
+  }
+
+  /** An archive, or this class in an earlier process, may have left holes in {@code dataFile}. */
+  private long getDataBytes(Path dataFile) throws IOException {
+    if (dataBytes == UNKNOWN_BYTES) {
+      try (SparseFile file = new SparseFile(dataFile)) {
+        dataBytes = file.countDataBytes(freedBytes);
+      }
+    }
+    return dataBytes;
   }
 
   /**

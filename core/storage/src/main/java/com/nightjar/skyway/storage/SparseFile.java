@@ -20,14 +20,19 @@ import java.nio.file.Path;
  */
 final class SparseFile implements Closeable {
   private static final int O_WRONLY = 1;
+  private static final int SEEK_DATA = 3;
+  private static final int SEEK_HOLE = 4;
+  private static final int ENXIO = 6;
   private static final int FALLOC_FL_KEEP_SIZE = 1;
   private static final int FALLOC_FL_PUNCH_HOLE = 2;
 
-  private static final MethodHandle OPEN = linkFunction("open", ADDRESS, JAVA_INT);
+  private static final MethodHandle OPEN = linkFunction("open", JAVA_INT, ADDRESS, JAVA_INT);
   private static final MethodHandle FALLOCATE =
-      linkFunction("fallocate", JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG);
-  private static final MethodHandle FSYNC = linkFunction("fsync", JAVA_INT);
-  private static final MethodHandle CLOSE = linkFunction("close", JAVA_INT);
+      linkFunction("fallocate", JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG);
+  private static final MethodHandle LSEEK =
+      linkFunction("lseek", JAVA_LONG, JAVA_INT, JAVA_LONG, JAVA_INT);
+  private static final MethodHandle FSYNC = linkFunction("fsync", JAVA_INT, JAVA_INT);
+  private static final MethodHandle CLOSE = linkFunction("close", JAVA_INT, JAVA_INT);
 
   /** The file system locks a file while it punches a hole, so that is done in small steps. */
   private static final long MAX_HOLE_BYTES = 4 << 20;
@@ -45,7 +50,7 @@ final class SparseFile implements Closeable {
   SparseFile(Path file) throws IOException {
     this.file = file;
     try (Arena arena = Arena.ofConfined()) {
-      descriptor = callFunction(OPEN, arena.allocateFrom(file.toString()), O_WRONLY);
+      descriptor = (int) callFunction(OPEN, arena.allocateFrom(file.toString()), O_WRONLY);
     }
   }
 
@@ -56,6 +61,18 @@ final class SparseFile implements Closeable {
       beforeStep.requireUncancelled();
       punchHole(offset, Math.min(MAX_HOLE_BYTES + OVERLAP_BYTES, endOffset - offset));
     }
+  }
+
+  /** Returns the size of the file from {@code startOffset} on, without its holes. */
+  long countDataBytes(long startOffset) throws IOException {
+    long byteCount = 0;
+    long offset = callFunction(LSEEK, descriptor, startOffset, SEEK_DATA);
+    while (offset >= 0) {
+      long holeOffset = callFunction(LSEEK, descriptor, offset, SEEK_HOLE);
+      byteCount += holeOffset - offset;
+      offset = callFunction(LSEEK, descriptor, holeOffset, SEEK_DATA);
+    }
+    return byteCount;
   }
 
   private void punchHole(long offset, long byteCount) throws IOException {
@@ -69,23 +86,25 @@ final class SparseFile implements Closeable {
     callFunction(CLOSE, descriptor);
   }
 
-  private static MethodHandle linkFunction(String name, MemoryLayout... parameters) {
+  private static MethodHandle linkFunction(
+      String name, MemoryLayout result, MemoryLayout... parameters) {
     Linker linker = Linker.nativeLinker();
     return linker.downcallHandle(
         linker.defaultLookup().findOrThrow(name),
-        FunctionDescriptor.of(JAVA_INT, parameters),
+        FunctionDescriptor.of(result, parameters),
         Linker.Option.captureCallState("errno"));
   }
 
-  private int callFunction(MethodHandle function, Object... arguments) throws IOException {
+  /** Returns -1 for a seek beyond the last data. */
+  private long callFunction(MethodHandle function, Object... arguments) throws IOException {
     MemorySegment errno = Arena.ofAuto().allocate(Linker.Option.captureStateLayout());
-    int result;
+    long result;
     try {
-      result = (int) function.bindTo(errno).invokeWithArguments(arguments);
+      result = ((Number) function.bindTo(errno).invokeWithArguments(arguments)).longValue();
     } catch (Throwable error) {
       throw new IllegalStateException("a system call could not be made", error);
     }
-    if (result < 0) {
+    if (result < 0 && !(function.equals(LSEEK) && errno.get(JAVA_INT, 0) == ENXIO)) {
       throw new IOException(
           "cannot punch a hole in %s: errno is %d".formatted(file, errno.get(JAVA_INT, 0)));
     }

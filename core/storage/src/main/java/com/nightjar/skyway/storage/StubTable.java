@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
@@ -82,6 +83,22 @@ final class StubTable implements AutoCloseable {
   void verifyTables() {
     if (database instanceof IndexDatabase opened) {
       opened.verifyTables();
+    }
+  }
+
+  /** See {@link DatabaseScrubber#scrubFiles}. */
+  void scrubFiles(ScrubPacer pacer) throws IOException {
+    if (wasOpened) {
+      new DatabaseScrubber(directory, this::listFiles).scrubFiles(pacer);
+    }
+  }
+
+  private Map<Path, Long> listFiles() {
+    lock.readLock().lock();
+    try {
+      return database instanceof IndexDatabase opened ? opened.listFiles() : Map.of();
+    } finally {
+      lock.readLock().unlock();
     }
   }
 

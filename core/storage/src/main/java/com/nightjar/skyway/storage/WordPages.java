@@ -90,6 +90,24 @@ final class WordPages {
     return Math.ceilDiv(wordCount, PAGE_WORD_COUNT);
   }
 
+  /** Checks an array of {@code wordCount} words on the disk, without the mapping. */
+  static void scrubArray(Path file, long firstPage, long wordCount, ScrubPacer pacer)
+      throws IOException {
+    long endPage = firstPage + countPages(wordCount);
+    for (long page = firstPage; page < endPage; ) {
+      int byteCount = (int) Math.min(ReadCheck.STEP_BYTES, (endPage - page) * PAGE_BYTES);
+      ByteBuffer content =
+          ByteBuffer.allocate(byteCount)
+              .put(0, ReadCheck.readUncached(file, page * PAGE_BYTES, byteCount));
+      for (int offset = 0; offset < byteCount; offset += PAGE_BYTES, page++) {
+        if (!isIntact(content.slice(offset, PAGE_BYTES), page)) {
+          throw new CorruptDataException(file, "checksum mismatch in page " + page);
+        }
+      }
+      pacer.waitAfterRead(byteCount);
+    }
+  }
+
   long readWord(long index) {
     if (firstPage + index / PAGE_WORD_COUNT != pageIndex) {
       readPage(firstPage + index / PAGE_WORD_COUNT);

@@ -25,6 +25,7 @@ public final class WriteAheadLog implements Closeable {
 
   private final LogListener listener;
   private final SegmentWriter writer;
+  private final LogScrubber scrubber;
   private final Thread logThread;
   private volatile long truncationSequence;
   private volatile boolean isWriting;
@@ -50,6 +51,7 @@ public final class WriteAheadLog implements Closeable {
     this.listener = listener;
     this.writer =
         new SegmentWriter(directory, identity, segmentBytes, replayer, this::recordFailure);
+    this.scrubber = new LogScrubber(writer, identity);
     this.nextSequence = writer.getNextSequence();
     this.logThread = Thread.ofPlatform().name("log").daemon().start(this::runLogThread);
   }
@@ -135,6 +137,11 @@ public final class WriteAheadLog implements Closeable {
   /** Returns the totals. Any thread may call it. */
   public LogStatistics getStatistics() {
     return statistics;
+  }
+
+  /** See {@link LogScrubber}. One other thread may call it. */
+  public void scrubSegments(ScrubPacer pacer) throws IOException {
+    scrubber.scrubSegments(pacer);
   }
 
   /** Writes the buffered records and stops the log's threads. */

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -92,6 +93,55 @@ class BlockRepairTest {
     damageBlocks("large", 0, Integer.MAX_VALUE);
     try (DiskPlanStore store = openStore("large")) {
       assertThatThrownBy(() -> scrubStore(store)).isInstanceOf(CorruptDataException.class);
+    }
+  }
+
+  @Test
+  void readWithoutWaitingFailsOnlyForTheDamagedBlockUntilItsRepair() throws IOException {
+    damageBlocks("own", 0, 1);
+    try (DiskPlanStore store = openStore("own");
+        DiskPlanStore peer = openStore("peer")) {
+      Semaphore answers = new Semaphore(0);
+      store.setPeers((range, accept) -> {
+        answers.acquireUninterruptibly();
+        return accept.test(Objects.requireNonNull(peer.listPlansForPeer(range)));
+      });
+      try {
+        assertThatThrownBy(() -> RepairQueue.readWithoutWaiting(() -> listPlans(store)))
+            .isInstanceOf(PendingRepairException.class);
+        assertThat(findWithoutWaiting(store, plans.getLast())).isEqualTo(plans.getLast());
+        assertThatThrownBy(() -> findWithoutWaiting(store, plans.getFirst()))
+            .isInstanceOf(PendingRepairException.class);
+      } finally {
+        answers.release();
+      }
+
+      assertThat(waitForRepair(store)).isEqualTo(plans);
+      assertThat(store.getScrubber().getRepairedCount()).isOne();
+    }
+  }
+
+  @Test
+  void readWithoutWaitingReportsFailedRepairAsCorruption() throws IOException {
+    damageBlocks("own", 0, 1);
+    try (DiskPlanStore store = openStore("own")) {
+      assertThatThrownBy(() -> waitForRepair(store)).isInstanceOf(CorruptDataException.class);
+    }
+    assertThatThrownBy(() -> openStore("own")).isInstanceOf(CorruptDataException.class);
+  }
+
+  private static DecidedPlan findWithoutWaiting(PlanStore store, DecidedPlan plan) {
+    return RepairQueue.readWithoutWaiting(
+        () -> Objects.requireNonNull(store.findPlanById(plan.getId())));
+  }
+
+  private static List<DecidedPlan> waitForRepair(PlanStore store) {
+    while (true) {
+      try {
+        return RepairQueue.readWithoutWaiting(() -> listPlans(store));
+      } catch (PendingRepairException _) {
+        LockSupport.parkNanos(1_000_000);
+      }
     }
   }
 

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.model.DecidedPlan;
 import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,6 +40,17 @@ class SetAsideBlocksTest {
   @Test
   void keepsBlocksWhileDiskHasSpace() throws IOException {
     copyPlans(plans, 0);
+    assertThat(listOldPlans()).isEqualTo(plans);
+  }
+
+  @Test
+  void keepsBlocksIfTheDiskHasSpaceForAllButTheirHoles() throws IOException {
+    Path file = root.resolve("old").resolve(BlockWriter.DATA_FILE_NAME);
+    try (RandomAccessFile access = new RandomAccessFile(file.toFile(), "rw")) {
+      access.setLength(Files.getFileStore(file).getUsableSpace());
+    }
+    copyPlans(plans, 0);
+
     assertThat(listOldPlans()).isEqualTo(plans);
   }
 

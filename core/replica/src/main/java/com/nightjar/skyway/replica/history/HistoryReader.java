@@ -19,6 +19,7 @@ import com.nightjar.skyway.replica.peer.Outbox;
 import com.nightjar.skyway.replica.status.PartitionProgress;
 import com.nightjar.skyway.replica.status.StatusRegistry;
 import com.nightjar.skyway.storage.PlanStore;
+import com.nightjar.skyway.storage.RepairQueue;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -64,7 +65,10 @@ public final class HistoryReader {
         read.query(),
         () ->
             waitingReads.startRead(
-                () -> guard.<@Nullable ReadResult<T>>computeValue(() -> evaluateRead(read)),
+                () ->
+                    guard.<@Nullable ReadResult<T>>computeValue(() ->
+                        RepairQueue.<@Nullable ReadResult<T>>readWithoutWaiting(
+                            () -> evaluateRead(read))),
                 handler,
                 registry.getMonotonicMicros()));
   }

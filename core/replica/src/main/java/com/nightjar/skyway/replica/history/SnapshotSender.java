@@ -7,7 +7,9 @@ import com.nightjar.skyway.replica.peer.Outbox;
 import com.nightjar.skyway.replica.status.PartitionProgress;
 import com.nightjar.skyway.replica.status.StatusRegistry;
 import com.nightjar.skyway.storage.DeferredAttempt;
+import com.nightjar.skyway.storage.PendingRepairException;
 import com.nightjar.skyway.storage.PlanStore;
+import com.nightjar.skyway.storage.RepairQueue;
 import com.nightjar.skyway.storage.StoreBase;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -101,13 +103,17 @@ public final class SnapshotSender {
     // The first chunk is always sent, so that a peer also recovers in an overloaded group.
     boolean isBusy = progress.queueDelayMicros() > MAX_QUEUE_DELAY_MICROS;
     if (appendPosition <= after || (isBusy && cursor.hasSentChunk)) {
-      sendChunk(node, after, after, true, base, List.of(), new BinaryWriter(1));
-      return false;
+      return declineTransfer(node, after, base);
     }
     BinaryWriter plans = new BinaryWriter(CHUNK_BYTES + (CHUNK_BYTES >> 3));
     List<PlanRecord> stubs = new ArrayList<>();
-    long lastPosition =
-        writeElements(after, collectStubs(after, appendPosition, base, stubs), plans);
+    long maxPosition = collectStubs(after, appendPosition, base, stubs);
+    long lastPosition;
+    try {
+      lastPosition = RepairQueue.readWithoutWaiting(() -> writeElements(after, maxPosition, plans));
+    } catch (PendingRepairException _) {
+      return declineTransfer(node, after, base);
+    }
     stubs.removeIf(stub -> stub.getPosition() > lastPosition);
     if (store.getBase().range().through() != base.range().through()) {
       // Plans were removed during the scan, so it matches neither base.
@@ -119,6 +125,12 @@ public final class SnapshotSender {
     cursor.creditCount--;
     cursor.hasSentChunk = true;
     return hasMore;
+  }
+
+  /** Makes the receiver ask another peer, and returns false. */
+  private boolean declineTransfer(int node, long after, StoreBase base) {
+    sendChunk(node, after, after, true, base, List.of(), new BinaryWriter(1));
+    return false;
   }
 
   /**

@@ -3,6 +3,7 @@ package com.nightjar.skyway.replica.history;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.replica.ResponseHandler;
+import com.nightjar.skyway.storage.PendingRepairException;
 import java.util.ArrayDeque;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -33,7 +34,8 @@ public final class WaitingReads {
   private static final long MAX_RETRY_MICROS = 20_000;
 
   /**
-   * {@code evaluate} returns null while the read must wait. It may raise {@link RequestException}.
+   * {@code evaluate} returns null, or raises {@link PendingRepairException}, while the read must
+   * wait. It may raise {@link RequestException}.
    */
   private record Read<T>(
       Supplier<@Nullable T> evaluate, ResponseHandler<T> handler, long startMicros) {}
@@ -98,7 +100,7 @@ public final class WaitingReads {
   private <T> void attemptRead(Read<T> read, long nowMicros) {
     T result;
     try {
-      result = read.evaluate().get();
+      result = evaluateRead(read);
       if (result == null) {
         requireWaitAllowed(read.startMicros(), nowMicros);
       }
@@ -116,6 +118,17 @@ public final class WaitingReads {
           .remove()
           .handler()
           .onError(createTimeoutError());
+    }
+  }
+
+  private <T> @Nullable T evaluateRead(Read<T> read) {
+    try {
+      return read.evaluate().get();
+    } catch (PendingRepairException pending) {
+      if (clock.getAsLong() - read.startMicros() > TIMEOUT_MICROS) {
+        throw pending;
+      }
+      return null;
     }
   }
 

@@ -36,6 +36,7 @@ import com.nightjar.skyway.replica.status.Counters;
 import com.nightjar.skyway.replica.status.PartitionProgress;
 import com.nightjar.skyway.replica.status.SequencerReport;
 import com.nightjar.skyway.replica.status.StatusRegistry;
+import com.nightjar.skyway.storage.PendingRepairException;
 import com.nightjar.skyway.storage.PlanStore;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -305,8 +306,14 @@ public final class Partition {
 
   private void submitPlan(
       PartitionRequest.Submit submit, ResponseHandler<Acknowledgement> handler) {
+    DecidedPlan decided;
+    try {
+      decided = health.isServing() ? reader.findDecidedPlan(submit.plan()) : null;
+    } catch (PendingRepairException _) {
+      reader.waitForRepair(submit.plan(), () -> startRequest(submit, handler), handler);
+      return;
+    }
     counters.incrementCounter(Counter.SUBMITTED_PLANS);
-    DecidedPlan decided = health.isServing() ? engine.findDecidedPlan(submit.plan()) : null;
     if (decided != null) {
       reader.repeatVerdict(decided, submit.after(), handler);
     } else if (gate.hasEnded()) {

@@ -3,6 +3,7 @@ package com.nightjar.skyway.replica.partition;
 import com.nightjar.skyway.engine.EngineReader;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Positions;
@@ -105,6 +106,22 @@ final class PartitionReader {
             handler.onError(error);
           }
         });
+  }
+
+  /** See {@link ReadSlicer#findDecidedPlan}. */
+  @Nullable DecidedPlan findDecidedPlan(EncodedPlan plan) {
+    return slicer.findDecidedPlan(plan);
+  }
+
+  /** Runs {@code retry} once the lookup of {@code plan} needs no damaged block. */
+  void waitForRepair(EncodedPlan plan, Runnable retry, ResponseHandler<?> handler) {
+    waitingReads.startRead(
+        () -> {
+          var _ = findDecidedPlan(plan);
+          return true;
+        },
+        ResponseHandlers.createHandler(_ -> retry.run(), handler::onError),
+        health.getMonotonicMicros());
   }
 
   /** Answers a plan that is sent again. Whether it is still active is a read at {@code session}. */

@@ -15,6 +15,7 @@ import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanIdentity;
 import com.nightjar.skyway.model.PlanParts;
+import com.nightjar.skyway.model.PlanState;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
@@ -25,6 +26,8 @@ import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.replica.AreaLoad;
 import com.nightjar.skyway.replica.PackedOccupancy;
 import com.nightjar.skyway.replica.Query;
+import com.nightjar.skyway.storage.PendingRepairException;
+import com.nightjar.skyway.storage.RepairQueue;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -75,7 +78,9 @@ final class ReadSlicer {
   <T> @Nullable T evaluateQuery(Query<T> query, long position) {
     return (T)
         switch (query) {
-          case Query.PlanById plan -> engine.readPlan(plan.id(), position);
+          case Query.PlanById plan ->
+              RepairQueue.<@Nullable PlanState>readWithoutWaiting(
+                  () -> engine.readPlan(plan.id(), position));
           case Query.Occupancy area -> {
             List<OccupancyEntry> entries =
                 engine.readOccupancy(area.cells(), area.window(), position);
@@ -93,6 +98,12 @@ final class ReadSlicer {
           }
           default -> throw new IllegalArgumentException(query + " is for the read worker");
         };
+  }
+
+  /** Raises {@link PendingRepairException} while the block of the saved plan is being repaired. */
+  @Nullable DecidedPlan findDecidedPlan(EncodedPlan plan) {
+    return RepairQueue.<@Nullable DecidedPlan>readWithoutWaiting(
+        () -> engine.findDecidedPlan(plan));
   }
 
   private @Nullable Verdict checkSmallPlan(EncodedPlan plan, long position) {
@@ -305,7 +316,7 @@ final class ReadSlicer {
   }
 
   private @Nullable Verdict findSavedVerdict(EncodedPlan plan, long position) {
-    DecidedPlan saved = engine.findDecidedPlan(plan);
+    DecidedPlan saved = findDecidedPlan(plan);
     return saved != null && saved.position() <= position ? saved.verdict() : null;
   }
 

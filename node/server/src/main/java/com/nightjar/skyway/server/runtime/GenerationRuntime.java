@@ -38,6 +38,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -75,6 +76,7 @@ final class GenerationRuntime {
       DataDirectory dataDirectory,
       NodeConfigs configs,
       PeerListener listener,
+      Supplier<Topology> getAddresses,
       FailureLatch failure,
       StepScheduler scheduler)
       throws IOException {
@@ -87,7 +89,8 @@ final class GenerationRuntime {
     transportId = transportConfig.transportId();
     transport = new PeerTransport(transportConfig, listener);
     storeRepair =
-        new StoreRepair(layout, config, listener, configs.getListenHost(configs.getNode(layout)));
+        new StoreRepair(
+            layout, config, listener, configs.getListenHost(configs.getNode(layout)), getAddresses);
     try {
       RestartRecordFile restartFile = configs.openRestartFile(layout);
       startHeartbeat =
@@ -149,7 +152,6 @@ final class GenerationRuntime {
   /** Takes the {@code addresses} of moved nodes, and fences their earlier processes. */
   void applyMoves(Topology addresses, NodeMoves moves) {
     layout = layout.withAddresses(addresses);
-    storeRepair.setLayout(layout);
     List<Topology.Node> nodes = layout.topology().nodes();
     for (int index = 0; index < nodes.size(); index++) {
       Topology.Node node = nodes.get(index);
@@ -281,7 +283,7 @@ final class GenerationRuntime {
     replica.sequencer().setRestartRecord(startHeartbeat.advanceRecord());
     replica.sequencer().startRecovery();
     workers.startTasks();
-    storeRepair.startScrubbing(failure);
+    storeRepair.startScrubbing(getLog(), failure);
     protocolLoop.startTask(scheduler, new TaskGroup());
   }
 

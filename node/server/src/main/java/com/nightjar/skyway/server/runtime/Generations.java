@@ -1,6 +1,7 @@
 package com.nightjar.skyway.server.runtime;
 
 import com.nightjar.skyway.membership.Layout;
+import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.replica.GenerationRouter;
 import com.nightjar.skyway.replica.ReplicaService;
 import com.nightjar.skyway.server.cluster.DiskHistory;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,7 @@ final class Generations {
   private final NodeSettings settings;
   private final NodeConfigs configs;
   private final PeerListener listener;
+  private final Supplier<Topology> getAddresses;
   private final FailureLatch failure;
   private final StepScheduler scheduler;
   private final GenerationRouter router;
@@ -47,6 +50,7 @@ final class Generations {
       NodeSettings settings,
       NodeConfigs configs,
       PeerListener listener,
+      Supplier<Topology> getAddresses,
       HistoryExchange historyExchange,
       FailureLatch failure,
       StepScheduler scheduler,
@@ -55,6 +59,7 @@ final class Generations {
     this.settings = settings;
     this.configs = configs;
     this.listener = listener;
+    this.getAddresses = getAddresses;
     this.failure = failure;
     this.scheduler = scheduler;
     this.historyExchange = historyExchange;
@@ -161,6 +166,7 @@ final class Generations {
             directory,
             configs,
             listener,
+            getAddresses,
             failure,
             scheduler);
     replica.setRemotePredecessor(historyExchange.createPredecessor(layout.id()));

@@ -226,7 +226,8 @@ final class LayoutGossip {
         versions.receivePeerVersion(summary.clusterVersion());
         lacksSuspension =
             !suspensions.mergeValue(summary.suspensions()).equals(summary.suspensions());
-        exchangeMoves(peer, own.clusterId(), summary.moves());
+        moves.receiveMoves(summary.moves());
+        announceMove(peer, summary.moves().getMoveCount(nodeName));
         restoredStart.addPositions(summary.startPositions());
         startedShards.addShards(summary.startedShards());
         restoredStart.recordResponse(peer.name(), startPosition);
@@ -246,19 +247,21 @@ final class LayoutGossip {
         reports.mergeReports(successorId, summary.reports(), startNanos);
       }
     } catch (IOException | CompletionException _) {
-      // The transports log unreachable peers, and the next round asks others.
+      // The transports log unreachable peers, and the next round asks others. A peer that waits for
+      // a block during its load sends no summary, but may need this node's address.
+      announceMove(peer, 0);
     }
   }
 
-  private void exchangeMoves(PeerAddress peer, UUID clusterId, NodeMoves peerMoves) {
-    moves.receiveMoves(peerMoves);
+  /** Sends this node's move to {@code peer}, if its count is above {@code knownCount}. */
+  private void announceMove(PeerAddress peer, int knownCount) {
     if (moves.getMoves().movesByNode().get(nodeName) instanceof NodeMoves.Move move
-        && move.count() > peerMoves.getMoveCount(nodeName)) {
+        && move.count() > knownCount) {
       listener
           .sendRequest(
               peer,
               LayoutDocument.MOVE,
-              ResponseJson.formatResponse(new MoveNotice(clusterId, move)))
+              ResponseJson.formatResponse(new MoveNotice(ownLayouts.get().clusterId(), move)))
           .exceptionally(_ -> null)
           .join();
     }

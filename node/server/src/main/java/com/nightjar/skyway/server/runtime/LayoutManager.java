@@ -171,6 +171,7 @@ final class LayoutManager {
             settings,
             configs,
             listener,
+            () -> moves.applyMoves(getLayouts()).current().topology(),
             historyExchange,
             failure,
             scheduler,

@@ -12,23 +12,28 @@ import com.nightjar.skyway.storage.BlockScrubber;
 import com.nightjar.skyway.storage.CorruptDataException;
 import com.nightjar.skyway.storage.DiskPlanStore;
 import com.nightjar.skyway.storage.PeerStores;
+import com.nightjar.skyway.storage.WriteAheadLog;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
- * Scrubs a replica's stores, and exchanges the plans of damaged blocks with its group. Thread-safe.
+ * Scrubs a replica's stores and log, and exchanges the plans of damaged blocks with its group.
+ * Thread-safe.
  */
 final class StoreRepair {
   /** Covers a checkpoint of the peers, which serve only durable plans. */
@@ -41,6 +46,12 @@ final class StoreRepair {
 
   private static final Duration PASS_INTERVAL = Duration.ofSeconds(20);
 
+  private static final long STEP_BYTES = 1 << 20;
+
+  private interface StoreScrub {
+    void scrubStore(DiskPlanStore store) throws IOException;
+  }
+
   private record Request(
       UUID layoutId, String nodeName, int partition, PeerStores.PlanRange range) {}
 
@@ -49,14 +60,21 @@ final class StoreRepair {
   private final PeerListener listener;
   private final String listenHost;
   private final CountDownLatch stopSignal = new CountDownLatch(1);
-  private final Thread scrubThread =
-      Thread.ofPlatform().name("scrub").daemon().unstarted(this::scrubStores);
-  private volatile Layout layout;
+  private final Layout layout;
+  private final Supplier<Topology> getAddresses;
+  private final List<Thread> scrubThreads = new CopyOnWriteArrayList<>();
   private volatile Map<Integer, DiskPlanStore> storesByPartition = Map.of();
   private boolean isLoading = true;
   private @Nullable PeerListener loadListener;
 
-  StoreRepair(Layout layout, ReplicaConfig config, PeerListener listener, String listenHost) {
+  /** {@code getAddresses} yields the addresses after all known moves, also during the load. */
+  StoreRepair(
+      Layout layout,
+      ReplicaConfig config,
+      PeerListener listener,
+      String listenHost,
+      Supplier<Topology> getAddresses) {
+    this.getAddresses = getAddresses;
     this.listenHost = listenHost;
     this.layout = layout;
     this.listener = listener;
@@ -103,11 +121,6 @@ final class StoreRepair {
         });
   }
 
-  /** Takes the layout with the addresses of moved nodes. */
-  void setLayout(Layout movedLayout) {
-    layout = movedLayout;
-  }
-
   /** Replaces the stores that fetch from peers and serve them. No peer reads the earlier ones. */
   synchronized void setStores(Map<Integer, DiskPlanStore> stores) {
     storesByPartition = stores;
@@ -131,9 +144,14 @@ final class StoreRepair {
     }
   }
 
-  void startScrubbing(FailureLatch failure) {
-    scrubThread.setUncaughtExceptionHandler(failure);
-    scrubThread.start();
+  /** A pass over the blocks can take days, so the indexes and the log have their own threads. */
+  void startScrubbing(WriteAheadLog log, FailureLatch failure) {
+    startPasses("scrub", () -> scrubStores(this::scrubBlocks), failure);
+    startPasses(
+        "scrub-index",
+        () -> scrubStores(store -> store.scrubIndexes(this::waitAfterRead)),
+        failure);
+    startPasses("scrub-log", () -> scrubLog(log), failure);
   }
 
   long sumCounts(ToLongFunction<BlockScrubber> getCount) {
@@ -148,7 +166,9 @@ final class StoreRepair {
     synchronized (this) {
       stopSignal.countDown();
     }
-    scrubThread.join();
+    for (Thread thread : scrubThreads) {
+      thread.join();
+    }
   }
 
   private synchronized byte[] encodePlans(Request request) {
@@ -174,13 +194,14 @@ final class StoreRepair {
 
   /**
    * The peers may be waiting in their loads too, before which no node binds its peer port. Until
-   * {@link #finishLoad}, that port therefore serves the intact blocks, and nothing else.
+   * {@link #finishLoad}, that port therefore serves the intact blocks. Otherwise it only takes the
+   * notices of peers that have moved.
    */
   private synchronized void serveDuringLoad() {
     if (!isLoading || loadListener != null) {
       return;
     }
-    loadListener = listener.createEmptyListener();
+    loadListener = listener.createPartialListener(LayoutDocument.MOVE);
     startServing(loadListener, _ -> this);
     try {
       loadListener.startListening(listenHost, layout.findNode(nodeName).orElseThrow().peerPort());
@@ -191,39 +212,71 @@ final class StoreRepair {
 
   private CompletableFuture<byte[]> sendRequest(String peer, Request request) {
     return listener.sendRequest(
-        LayoutGossip.createAddress(layout.findNode(peer).orElseThrow()),
+        LayoutGossip.createAddress(
+            layout.withAddresses(getAddresses.get()).findNode(peer).orElseThrow()),
         LayoutDocument.PLANS,
         ResponseJson.formatResponse(request));
   }
 
-  private void scrubStores() {
-    LinuxScheduler.markBackground();
-    while (!waitForStop(PASS_INTERVAL)) {
-      storesByPartition.values().forEach(this::scrubStore);
+  private void startPasses(String threadName, Runnable pass, FailureLatch failure) {
+    scrubThreads.add(
+        Thread.ofPlatform()
+            .name(threadName)
+            .daemon()
+            .uncaughtExceptionHandler(failure)
+            .start(() -> {
+              LinuxScheduler.markBackground();
+              while (!waitForStop(PASS_INTERVAL)) {
+                pass.run();
+              }
+            }));
+  }
+
+  private void scrubStores(StoreScrub scrub) {
+    for (DiskPlanStore store : storesByPartition.values()) {
+      try {
+        if (!isStopped()) {
+          scrub.scrubStore(store);
+        }
+      } catch (CorruptDataException | IOException | UncheckedIOException error) {
+        logFailure(error);
+        // Without a peer, an exit would repair nothing.
+        if (error instanceof CorruptDataException corruption && !peers.isEmpty() && !isStopped()) {
+          store.reportCorruption(corruption);
+        }
+      }
     }
   }
 
-  private void scrubStore(DiskPlanStore store) {
+  private void scrubBlocks(DiskPlanStore store) throws IOException {
+    while (store.getScrubber().scrubNextBlocks()) {
+      waitAfterRead(STEP_BYTES);
+    }
+  }
+
+  private void scrubLog(WriteAheadLog log) {
     try {
-      boolean continues = !isStopped();
-      while (continues) {
-        continues = store.getScrubber().scrubNextBlocks() && !waitForStop(STEP_INTERVAL);
-      }
-    } catch (CorruptDataException | IOException | UncheckedIOException error) {
-      if (isStopped()) {
-        return;
-      }
+      log.scrubSegments(this::waitAfterRead);
+    } catch (IOException error) {
+      logFailure(error);
+    }
+  }
+
+  private void logFailure(Exception error) {
+    if (!isStopped()) {
       LoggerFactory.getLogger(StoreRepair.class).error("a scrub has failed", error);
-      // Without a peer, an exit would repair nothing.
-      if (error instanceof CorruptDataException corruption && !peers.isEmpty()) {
-        store.reportCorruption(corruption);
-      }
+    }
+  }
+
+  private void waitAfterRead(long byteCount) throws InterruptedIOException {
+    if (waitForStop(STEP_INTERVAL.multipliedBy(byteCount).dividedBy(STEP_BYTES))) {
+      throw new InterruptedIOException("the replica has stopped");
     }
   }
 
   private boolean waitForStop(Duration timeout) {
     try {
-      return stopSignal.await(timeout.toMillis(), TimeUnit.MILLISECONDS);
+      return stopSignal.await(timeout.toNanos(), TimeUnit.NANOSECONDS);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       return true;

@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -63,10 +64,14 @@ public final class PeerListener implements AutoCloseable {
     layoutQuery = new LayoutQuery(eventLoop, tls, monitor, this::getVersions);
   }
 
-  /** Returns a listener with this one's certificate and versions, but none of its handlers. */
-  public PeerListener createEmptyListener() {
+  /**
+   * Returns a listener with this one's certificate and versions, and only its handler of {@code
+   * kind}.
+   */
+  public PeerListener createPartialListener(LayoutDocument kind) {
     PeerListener listener = new PeerListener(tls, monitor.getLogger());
     listener.setVersionSource(versionSource);
+    listener.setRequestHandler(kind, Objects.requireNonNull(handlersByKind.get(kind)));
     return listener;
   }
 

@@ -1,31 +1,26 @@
 """Damaged files, also on a majority of the nodes."""
 
 import os
-import random
 import shutil
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
-from cluster_harness import Cluster, Json, create_flight, get_slot_start, poll_until, wait_until
+from cluster_harness import (
+    Cluster,
+    Json,
+    allocate_port,
+    create_flight,
+    get_slot_start,
+    poll_until,
+    wait_until,
+)
+from cluster_harness.damage_sweep import select_cases, start_sweep
 from cluster_harness.scenarios import create_indexed_flight, create_small_cluster
 
 PLAN_COUNT = 120
-FILE_PATTERNS = [
-    "identity.properties",
-    "cluster-version",
-    "disk-history",
-    "log-used",
-    "started-shards.checked",
-    "data-layout/layout.json",
-    "state/log/*.log",
-    "state/store/plans.blocks",
-    "state/store/plans.descriptors",
-    "state/store/committed-position",
-    "state/store/image/*",
-    *(f"state/store/index/{name}" for name in ("CURRENT", "IDENTITY", "MANIFEST-*", "OPTIONS-*", "*.sst", "*.run")),
-]
 
 
 def flip_bit(file: Path, fraction: float) -> None:
@@ -135,55 +130,61 @@ def test_node_replaces_its_damaged_layout_files() -> None:
         assert cluster.submit_plan(flight, node=name)["position"] == verdict["position"]
 
 
-def damage_file(file: Path, fault: str, fraction: float) -> None:
-    if fault == "delete":
-        file.unlink()
-    elif fault == "truncate":
-        os.truncate(file, int(fraction * file.stat().st_size))
-    elif file.stat().st_size > 0:
-        flip_bit(file, fraction)
+@pytest.mark.slow
+@pytest.mark.parametrize(("pattern", "case_count"), [("^stopped", 6), (r"^running:index/\*\.(run|sst)", 2)])
+def test_node_returns_after_damage_to_any_file(pattern: str, case_count: int) -> None:
+    """Runs a sample of the sweep in cluster_harness/damage_sweep.py."""
+    with start_sweep(has_maintenance=False) as sweep:
+        cases = [case for case in select_cases(seed=1, pattern=pattern) if not case.kind.needs_maintenance]
+        for case in cases[:case_count]:
+            print(case)
+            print(sweep.run_case(case, seed=1))
 
 
-def read_plans_with_one_restart(cluster: Cluster, name: str, history: list[tuple[Json, Json]]) -> None:
-    """Starts the node, and resends every plan to it. It may exit once, and must never give another verdict."""
-
-    def has_exited() -> bool:
-        return cluster.processes[name].poll() is not None
-
-    def has_answered(plan: Json, verdict: Json) -> bool:
-        response = cluster.send_request("/v1/plans", plan, node=name)
-        assert response.status != 200 or response.body["position"] == verdict["position"]
-        return response.status == 200
-
-    for _ in range(2):
-        cluster.launch_nodes(name)
-        wait_until(
-            lambda: has_exited() or (cluster.are_healthy(name) and all(has_answered(*entry) for entry in history)),
-            90,
-            f"{name} answers or exits",
-        )
-        if not has_exited():
-            return
-    pytest.fail(f"{name} has exited twice")
-
-
-def test_node_returns_after_damage_to_any_file() -> None:
-    """$DAMAGE_SEED draws other cases, and $DAMAGE_CASE_COUNT of 51 or more covers every kind of file with every fault."""
-    generator = random.Random(int(os.environ.get("DAMAGE_SEED", "1")))
-    cases = [(pattern, fault) for pattern in FILE_PATTERNS for fault in ("flip", "truncate", "delete")]
-    generator.shuffle(cases)
+def test_requests_that_need_no_damaged_block_do_not_wait_for_its_repair() -> None:
     with create_small_cluster(init_options=["--partitions=1"]) as cluster:
         history = store_plans(cluster)
-        name = cluster.names[-1]
-        for pattern, fault in cases[: int(os.environ.get("DAMAGE_CASE_COUNT", "6"))]:
-            cluster.terminate_nodes(name)
-            # A deleted marker or cache may not have been written again.
-            if files := sorted(cluster.get_data_directory(name).glob(pattern)):
-                print(f"{fault} {files[-1]}")
-                damage_file(files[-1], fault, generator.random())
-            read_plans_with_one_restart(cluster, name, history)
-            assert all(process.poll() is None for process in cluster.processes.values())
-        check_plans(cluster, history)
+        name = cluster.names[0]
+        # No peer can supply the block.
+        for damaged_name in cluster.names:
+            flip_bit(get_store_file(cluster, damaged_name, "plans.blocks"), 0)
+        plan, verdict = history[0]
+
+        with ThreadPoolExecutor() as executor:
+            requests = [("/v1/plans", plan), (f"/v1/plans/{verdict['id']}", None), ("/v1/plans?operator=acme", None)]
+            delayed = [executor.submit(cluster.send_request, *request) for request in requests]
+            time.sleep(1)
+            assert cluster.submit_plan(create_indexed_flight("new", PLAN_COUNT), node=name)
+            assert cluster.read_plan(history[-1][1]["id"], node=name)["active"]
+            for damaged_name in cluster.names[1:]:
+                flip_bit(get_store_file(cluster, damaged_name, "plans.blocks"), 0)
+            assert {future.result().status for future in delayed} <= {200, 503, 504}
+
+        assert cluster.submit_plan(plan, node=name)["position"] == verdict["position"]
+        assert count_repairs(cluster, name) == 1
+
+
+def test_starting_node_repairs_a_block_from_peers_that_have_moved() -> None:
+    with create_small_cluster(init_options=["--partitions=1"], round_trip_ms=0) as cluster:
+        name, *moved_names = cluster.names
+        plan_id = cluster.submit_plan(create_indexed_flight("flight", 0))["id"]
+        wait_until(lambda: get_store_file(cluster, name, "plans.blocks").stat().st_size > 0, 30, "the plan is stored")
+        cluster.terminate_nodes(name)
+        for moved_name in moved_names:
+            cluster.nodes[moved_name] |= {field: allocate_port() for field in ("peer_port", "api_port", "grpc_port")}
+        cluster.run_command("reconfigure", "addresses", f"--topology={cluster.write_topology(range(3))}")
+        cluster.terminate_nodes(*moved_names)
+        for moved_name in moved_names:
+            cluster.copy_cluster_directory(moved_name)
+        cluster.launch_nodes(*moved_names)
+        cluster.wait_until_live(*moved_names)
+        flip_bit(get_store_file(cluster, name, "plans.blocks"), 0.5)
+
+        cluster.launch_nodes(name)
+
+        assert cluster.poll_until_healthy(timeout_seconds=60), cluster.read_health()
+        assert cluster.read_plan(plan_id, node=name)["active"]
+        assert count_repairs(cluster, name) == 1
 
 
 @pytest.mark.slow

@@ -5,11 +5,14 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
-/* The target of the symbolic link $DISK_FAULT_RULE is "delay MILLISECONDS PATH_PART", "eio INODE -"
-   or "write ERRNO PATH_PATTERN". */
+#define SECTOR_BYTES 4096
+
+/* The target of the symbolic link $DISK_FAULT_RULE is "delay MILLISECONDS PATH_PART", "eio INODE -",
+   "eio INODE SECTOR_OFFSET" or "write ERRNO PATH_PATTERN". */
 static int read_rule(const char *kind, unsigned long *number, char *path_part) {
   char rule[256] = {0}, rule_kind[16];
   int saved_errno = errno;
@@ -34,12 +37,40 @@ static void delay_write(int descriptor) {
        millis += 10) usleep(10000);
 }
 
-static int fail_read(int descriptor) {
-  char path_part[128];
-  unsigned long inode;
+static int has_inode(int descriptor, unsigned long inode) {
   struct stat status;
-  if (!read_rule("eio", &inode, path_part) || fstat(descriptor, &status) || !S_ISREG(status.st_mode)
-      || status.st_ino != inode) return 0;
+  return descriptor >= 0 && !fstat(descriptor, &status) && S_ISREG(status.st_mode) && status.st_ino == inode;
+}
+
+/* Covers the sector in each mapping of the file with a page beyond the end of an empty file, which raises SIGBUS. */
+static void fail_mappings(unsigned long inode, unsigned long sector_offset) {
+  char line[1024];
+  unsigned long start, end, offset, mapped_inode;
+  FILE *mappings = fopen("/proc/self/maps", "re");
+  int empty_file = memfd_create("bad-sector", MFD_CLOEXEC);
+  while (fgets(line, sizeof line, mappings))
+    if (sscanf(line, "%lx-%lx %*s %lx %*s %lu", &start, &end, &offset, &mapped_inode) == 4 && mapped_inode == inode
+        && sector_offset >= offset && sector_offset - offset < end - start)
+      mmap((void *)(start + sector_offset - offset), SECTOR_BYTES, PROT_READ, MAP_SHARED | MAP_FIXED, empty_file, 0);
+  close(empty_file);
+  fclose(mappings);
+}
+
+/* Shortens a read that starts before the sector, as the page cache does. An offset of -1 is the descriptor's own. */
+static int fail_read(int descriptor, off64_t offset, size_t *size) {
+  static unsigned long failed_inode;
+  char offset_text[128];
+  unsigned long inode;
+  if (!read_rule("eio", &inode, offset_text)) return 0;
+  off64_t sector_offset = atol(offset_text);
+  if (*offset_text != '-' && __atomic_exchange_n(&failed_inode, inode, __ATOMIC_RELAXED) != inode)
+    fail_mappings(inode, sector_offset);
+  if (!has_inode(descriptor, inode)) return 0;
+  if (offset < 0) offset = lseek(descriptor, 0, SEEK_CUR);
+  if (*offset_text != '-' && (offset < sector_offset || offset >= sector_offset + SECTOR_BYTES)) {
+    if (offset < sector_offset && *size > sector_offset - offset) *size = sector_offset - offset;
+    return 0;
+  }
   errno = EIO;
   return 1;
 }
@@ -66,12 +97,26 @@ ssize_t pwrite64(int descriptor, const void *buffer, size_t size, off64_t offset
 int fsync(int descriptor) { delay_write(descriptor); CALL_NEXT(fsync, descriptor); }
 int fdatasync(int descriptor) { delay_write(descriptor); CALL_NEXT(fdatasync, descriptor); }
 ssize_t read(int descriptor, void *buffer, size_t size) {
-  if (fail_read(descriptor)) return -1;
+  if (fail_read(descriptor, -1, &size)) return -1;
   CALL_NEXT(read, descriptor, buffer, size);
 }
 ssize_t pread64(int descriptor, void *buffer, size_t size, off64_t offset) {
-  if (fail_read(descriptor)) return -1;
+  if (fail_read(descriptor, offset, &size)) return -1;
   CALL_NEXT(pread64, descriptor, buffer, size, offset);
+}
+ssize_t pread(int descriptor, void *buffer, size_t size, off_t offset) {
+  return pread64(descriptor, buffer, size, offset);
+}
+static void *map_file(void *address, size_t size, int protection, int flags, int descriptor, off64_t offset) {
+  CALL_NEXT(mmap64, address, size, protection, flags, descriptor, offset);
+}
+void *mmap64(void *address, size_t size, int protection, int flags, int descriptor, off64_t offset) {
+  void *result = map_file(address, size, protection, flags, descriptor, offset);
+  char offset_text[128];
+  unsigned long inode;
+  if (result != MAP_FAILED && read_rule("eio", &inode, offset_text) && *offset_text != '-'
+      && has_inode(descriptor, inode)) fail_mappings(inode, atol(offset_text));
+  return result;
 }
 ssize_t write(int descriptor, const void *buffer, size_t size) {
   if (fail_write(descriptor)) return -1;

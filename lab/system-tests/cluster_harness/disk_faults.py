@@ -4,6 +4,8 @@ import errno
 import subprocess
 from pathlib import Path
 
+SECTOR_BYTES = 4096
+
 
 class DiskFaults:
     """Applies to the processes that start with self.environment. Each fault replaces the earlier one."""
@@ -20,13 +22,19 @@ class DiskFaults:
         """Delays each positional write and sync of a file whose path contains path_part."""
         self._set_rule(f"delay {delay_millis} {path_part}")
 
-    def fail_reads(self, path: Path) -> None:
-        """Makes reads of this file fail with EIO. A new file under the same name is readable."""
-        self._set_rule(f"eio {path.stat().st_ino} -")
+    def fail_reads(self, path: Path, offset: int | None = None) -> None:
+        """Makes reads of this file, or of its sector at offset, fail with EIO. A new file of that name is readable.
+
+        The sector also fails in a mapping, with SIGBUS.
+        """
+        self._set_rule(f"eio {path.stat().st_ino} {'-' if offset is None else offset - offset % SECTOR_BYTES}")
 
     def fail_next_write(self, path_pattern: str) -> None:
         """Makes one write to a file that matches the glob path_pattern fail with EIO, which ends the fault."""
         self._set_rule(f"write {errno.EIO} {path_pattern}")
+
+    def clear_fault(self) -> None:
+        self.rule_link.unlink(missing_ok=True)
 
     def has_fault(self) -> bool:
         return self.rule_link.is_symlink()

@@ -1,0 +1,22 @@
+# The damage sweep
+
+## Problem
+
+Independent testers (models) found endless restarts, a hung start and the exit of another node, each from one damaged file. Those were fixed one by one. Nothing showed that the other files were safe, and no test damaged a running node or made one sector unreadable.
+
+## Options
+
+| question | option | assessment |
+|---|---|---|
+| a bad sector | btrfs on a loop device, as the testers did | It needs root and an unmount, so no running node |
+| | **`LD_PRELOAD`** | Chosen. Reads of the sector fail with EIO, and its page in a mapping raises SIGBUS. A write does not cure it, and it misses `fread` |
+| clusters | one for each case | A start and its plans take longer than the case |
+| | one that is copied for each job | The copies would share their restart records, which are named by the cluster's id |
+| | every job runs a restore, an archive, a layout change and a move | Tried. Seven such clusters did not start on five cores |
+| | **a third of the jobs do, and each job damages its nodes in turn** | Chosen. Each node's copy is then the next case's source |
+
+A case passes if the node exits at most once, repeats a third of all verdicts, excludes a rival, and has its peers' digest and suspensions. The peers must admit a plan meanwhile, and neither exit nor set data aside. A running node is then restarted, and must not find what a scrub should have. The sweep fails on a file of an unknown kind.
+
+## Result
+
+The first 258 of the 399 cases of seed 1 passed, or found no such file.

@@ -28,6 +28,7 @@ The others in two such recoveries number 2f, among n − 2 members. They meet on
 | A recovery in an even group needs m voters, or proxies | Safe. With five of twelve regions silent, a reboot would need `attest`, and a lost disk `salvage`. Not built. |
 | A voter without a majority stops counting after a timeout, which a recovery waits out | Both recoveries are alike, so the second would always find its voters expired. Reasoned. |
 | Only a node that `reconfigure addresses` has moved needs m voters | It would cover planned moves, but no replacement at the same address. Not built. |
+| With only n/2 voters, a node recovers only on the machine that ran its last incarnation, as a marker outside its data directory would show | That machine cannot also run the earlier process, so step 1 waits, while a reboot or a lost disk does not. It needs no message. A cloned machine would still pass. Reasoned, not built; the most promising. |
 
 **Tests.** `ReplacementSchedule` generates the first and third rows, and `MoveSchedule` the second. Each failed with 6 and 12 members before its fix.
 `RandomFaultTest.losesEntryOnlyInEvenGroupIfEarlierProcessStillVotes` expects the last row.

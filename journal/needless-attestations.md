@@ -10,13 +10,14 @@ These are the lasting-fault runs of seeds 70000001 to 70002000. A seed with seve
 
 | reason | before | after |
 |---|---|---|
-| too many of the majority rebooted, or have a new disk | 144 | 140 |
-| the majority needs a suspended node | 24 | 21 |
-| no voter is left, but the nodes restarted without a reboot | 55 | 11 |
+| too many of the majority rebooted, or have a new disk | 144 | 142 |
+| the majority needs a suspended node | 24 | 19 |
+| no voter is left, but the nodes restarted without a reboot | 55 | 16 |
 | nodes restarted without a reboot beside a voter | 55 | 0 |
-| one of the last two at cluster version 5 | included above | 12 |
-| **all** | **278 (13.9%)** | **184 (9.2%)** |
+| one of the last two at cluster version 5 | included above | 10 |
+| **all** | **278 (13.9%)** | **187 (9.4%)** |
 
+The second run had other changes too, so a seed's two schedules differ. One of its 19 failed as a [false alarm](bug-progress-checker-false-alarms.md), and all other seeds passed.
 `skyway simulate` prints these counts as `runs_attested_for_REASON`. The check derives the reason from the true history, and fails a seed that waits without one.
 
 ## Options

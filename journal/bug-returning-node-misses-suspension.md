@@ -1,7 +1,7 @@
 # A returning node misses a provisional suspension, or its end
 
 Reports: K20, K55
-Status: fixed
+Status: partly fixed
 
 A review of the journal (by a model) listed this. A node that was cut off or paused accepted a provisionally suspended operator's plans for up to 10 s, or refused a resumed one's.
 
@@ -15,6 +15,6 @@ A review of the journal (by a model) listed this. A node that was cut off or pau
 Sending the entry itself was rejected: it needs a new message, and a removed node keeps a valid certificate. Telling all peers would take N² connections. If all others know the entry, a tick misses a node with a probability of about e⁻² in a large cluster.
 `test_node_that_the_command_does_not_reach_learns_a_provisional_suspension_within_2_s` was an expected failure, and passes.
 
-**Limits.** A returning node serves until its first poll returns, which is within the promised 2 s. No backup has a provisional suspension, as the manual says.
+**Still open.** A returning node serves until its first poll returns, for up to about 1 s, however old the suspension is. No test hits that interval. No backup has a provisional suspension, as the manual says.
 
 **Cost.** Ten more connections for each node after a return or a suspension.

@@ -12,3 +12,5 @@ The same happened with a part's reference after the publisher had only reordered
 The Java client's `changePermits` still changes only the closure that it names: its argument is any function, from which no revocation can be separated.
 
 **Test.** `revocationByIdOrPartReachesEveryActivation`, `cancellationByReferenceReopensEveryActivation` and `reorderedActivationsChangeNothing` in `ZoneIdentityClusterTest` failed without the fix. The tester's script passes in both cases.
+
+**Retest.** A second tester read that a revocation during a sync missed the new part, which gets its permits last. The command now replaces such a part by an equal plan, so the sync's grant is excluded. That part then lacks the other operators' permits too. The test is `revocationDuringASyncReachesTheNewActivation`.

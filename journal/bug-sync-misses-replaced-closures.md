@@ -23,3 +23,6 @@ Replacements within the source do not count there, because an interrupted first 
 **Test.** `endedActivationRestoresNoRevokedPermit` and `resendUndoesNoCancellationFromOutsideTheSource` in `ZoneIdentityClusterTest` failed without the fix, except the row "rename", which only the tester's script showed. All three scripted cases pass.
 
 **Cost.** One more listing in each run, with an entry for each version of the source's zones since the last archive. It was not timed.
+
+**Retest.** A second tester read two faults of the fix. A resend still undid the cancellation of one of several activations. And any change of `NAME [east]` made the ended `NAME [west]` lose its permits, because only labels were compared.
+Both are fixed; the tests are `resendUndoesNoCancellationOfOneActivation` and `changeOfANamesakeLeavesThePermitsOfAnEndedZone`.

@@ -39,7 +39,7 @@ Only the last was built; the others are reasoned.
 
 - A feature with both a name and an id stores only the name. If the publisher changes that and the outline at once, the zone loses its exemptions, with a warning.
 - While a zone takes over cells of another changed zone, its exemptions lapse between two plans, or until an interrupted run is repeated.
-- A zone that gains a part gets that part's exemptions after the other parts' replacements. A revocation between the two misses it.
+- A zone that gains a part gets that part's exemptions after the other parts' replacements. `permit --revoke` therefore renews such a part, which excludes that grant. A revocation by other means misses it.
 - A new zone's closure has no target. If another sync adds and cancels that zone between this one's read and its plan, the zone closes again, which is the safe side.
 
 ## Cost

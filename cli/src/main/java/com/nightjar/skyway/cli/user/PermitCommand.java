@@ -78,8 +78,11 @@ public final class PermitCommand implements Callable<Integer> {
       }
       // A sync copies a permit to its zone's new parts, so a revocation has to reach them all.
       for (Zone zone : zones) {
-        for (ListedPlan part : PlanSelector.findClosures(client, zone.owner(), zone.reference())) {
-          if (exitCode == CommandLine.ExitCode.OK && exemptsRevokedOperator(part)) {
+        List<ListedPlan> parts = PlanSelector.findClosures(client, zone.owner(), zone.reference());
+        for (ListedPlan part : parts) {
+          if (exitCode == CommandLine.ExitCode.OK
+              && (exemptsRevokedOperator(part)
+                  || (mayAwaitGrant(part, parts) && !excludePendingGrant(client, part)))) {
             exitCode = changePermits(client, part.id(), this::revokePermits);
           }
         }
@@ -105,6 +108,21 @@ public final class PermitCommand implements Callable<Integer> {
     return Objects.requireNonNull(part.plan()).constraints().stream()
         .map(Closures::getPermits)
         .anyMatch(permits -> !Collections.disjoint(permits.exemptOperators(), revokedOperators));
+  }
+
+  /** A running sync adds a part without exemptions, and then grants those that it has read. */
+  private static boolean mayAwaitGrant(ListedPlan part, List<ListedPlan> parts) {
+    return Objects.requireNonNull(part.plan()).replaces().isEmpty()
+        && parts.size() > 1
+        && parts.stream().filter(other -> other.reference().equals(part.reference())).count() == 1;
+  }
+
+  /** Replaces {@code part} by an equal plan. Returns false if the sync may have been first. */
+  private static boolean excludePendingGrant(SkywayClient client, ListedPlan part) {
+    Plan plan = Objects.requireNonNull(part.plan());
+    Plan renewal = plan.withEffects(List.of(), plan.constraints(), List.of(part.id()));
+    return client.submitPlan(renewal.withOptions(Plan.Options.DEFAULT)).status()
+        == PlanStatus.ADMITTED;
   }
 
   /** Returns the exit code. */

@@ -3,6 +3,7 @@ package com.nightjar.skyway.cli.user;
 import static com.nightjar.skyway.cli.user.ZoneSource.createZone;
 import static com.nightjar.skyway.cli.user.ZoneSource.listActions;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -449,6 +450,80 @@ class ZoneIdentityClusterTest extends AbstractFlightClusterTest {
 
     assertThat(readState()).isEqualTo(hasEqualPermits ? "P......." : "B.......");
     assertThat(source.syncZones(parseFile("a:x:0:1 a:y:0:1")).changes()).isEmpty();
+  }
+
+  @Test
+  void revocationDuringASyncReachesTheNewActivation() throws IOException {
+    Instant tomorrow = Instant.now().plusSeconds(86_400);
+    List<Map<String, Object>> file = createActivations(tomorrow);
+    source.syncZones(file.subList(0, 1));
+    source.changePermits(0, _ -> PERMITS);
+    AtomicBoolean isRevoked = new AtomicBoolean();
+
+    runSync(
+        file,
+        plan -> {
+          if (plan.reference().endsWith("(2/2)")
+              && !plan.replaces().isEmpty()
+              && !isRevoked.getAndSet(true)) {
+            assertThatNoException()
+                .isThrownBy(() ->
+                    assertThat(
+                            runAsSource("permit", "--reference=zones/ch/a", "--revoke=acme")
+                                .exitCode())
+                        .isZero());
+          }
+        });
+
+    assertThat(isRevoked).isTrue();
+    assertThat(ZoneSource.findPermits(source.listPlans(), 0, tomorrow.plusSeconds(900)))
+        .isEqualTo(new Permits(List.of(), true));
+  }
+
+  @Test
+  void resendUndoesNoCancellationOfOneActivation() {
+    Instant tomorrow = Instant.now().plusSeconds(86_400);
+    Instant asOf = source.readSeparatingTime();
+    source.syncZones(createActivations(tomorrow), asOf);
+    Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(3));
+    cancelClosure(source.listClosures(0, Instant.now()).getFirst(), "authority");
+
+    ZoneSyncAnswer answer = source.syncZones(createActivations(tomorrow), asOf);
+
+    assertThat(answer.defect()).contains("changed after");
+    assertThat(readState()).isEqualTo("........");
+  }
+
+  @Test
+  void changeOfANamesakeLeavesThePermitsOfAnEndedZone() throws IOException {
+    submitEndedClosure("R-12 [west]", PERMITS, -300);
+    Plan namesake = importPlans(parseFile("R-12::3:4")).getFirst();
+    clients.submitPlan(namesake.withReference("zones/ch/R-12 [east]"));
+    source.changePermits(3, _ -> new Permits(List.of(), true));
+
+    source.syncZones(parseFile("R-12:west:0:1 R-12:east:3:4"));
+
+    assertThat(readState()).isEqualTo("P..B....");
+  }
+
+  @Test
+  void permitOfAnEndedAndInvalidZoneDoesNotPassToItsNeighbor() throws IOException {
+    submitEndedClosure("R-12", PERMITS, -300);
+
+    source.syncZones(parseFile("invalid R-12:east:1:3"));
+
+    assertThat(readState()).isEqualTo(".BB.....");
+  }
+
+  /** Expects the known issue invalid-zone-gives-permit-to-neighbor. */
+  @Test
+  void permitOfAnInvalidZoneStillPassesToANamesakeAroundIt() {
+    source.syncZones(parseFile("a:inner:2:3"));
+    source.changePermits(2, _ -> PERMITS);
+
+    source.syncZones(parseFile("invalid a:outer:0:5"));
+
+    assertThat(readState()).isEqualTo("PPPPP...");
   }
 
   private static List<Map<String, Object>> createActivations(Instant firstEnd) {

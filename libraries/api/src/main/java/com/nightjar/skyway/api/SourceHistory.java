@@ -103,7 +103,9 @@ final class SourceHistory {
     for (StoredClosure ended : endedClosures) {
       if (ended.getEndSeconds() <= Objects.requireNonNull(listed.replacedAt()).getEpochSecond()
           && ended.listed.position().compareTo(listed.replacedPosition()) < 0
-          && ended.getLabel().equals(label)) {
+          && (ended.zoneReference.equals(zoneReference)
+              || ended.zoneReference.equals(label)
+              || ended.getLabel().equals(zoneReference))) {
         uncertainClosures.add(ended);
       }
     }

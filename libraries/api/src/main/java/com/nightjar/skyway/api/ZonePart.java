@@ -5,6 +5,7 @@ import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.Permits;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PlanParts;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -108,15 +109,27 @@ record ZonePart(
         action, plan.withEffects(List.of(), plan.constraints(), targets.toList()));
   }
 
+  /** Returns whether the plan has more than half of the cells of each of {@code closures}. */
+  boolean keepsMostCells(List<StoredClosure> closures) {
+    return closures.stream()
+        .map(StoredClosure::listCells)
+        .allMatch(
+            cells -> 2 * cells.intersectCells(PlanParts.listCells(plan)).size() > cells.size());
+  }
+
+  /** Returns the change that closes the part, with the permits of its ended closures if any. */
+  ZoneSync.Change createAddition() {
+    return !ended.isEmpty() && outdated.isEmpty()
+        ? createChange(ZoneSync.Action.ADD, streamIds(ended))
+        : createAdditionWithoutExemptions();
+  }
+
   /**
    * Returns the change that closes the part beside its outdated closures. It has their reference,
    * so that a later run or a change of permits finds all. Without a target it exempts nobody,
    * because a permit may have been revoked since the read.
    */
-  ZoneSync.Change createAddition() {
-    if (!ended.isEmpty() && outdated.isEmpty()) {
-      return createChange(ZoneSync.Action.ADD, streamIds(ended));
-    }
+  ZoneSync.Change createAdditionWithoutExemptions() {
     Permits permits = new Permits(List.of(), StoredClosure.getPermits(plan).bindsEmergencies());
     return new ZoneSync.Change(
         ZoneSync.Action.ADD,

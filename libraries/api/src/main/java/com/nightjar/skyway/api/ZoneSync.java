@@ -304,7 +304,12 @@ public final class ZoneSync {
                     && part.streamClosures()
                         .noneMatch(
                             closure -> comparison.containsFreezes(closure.plan, part.plan())),
-            part -> Objects.requireNonNullElseGet(findUnion(part), part::createAddition),
+            part ->
+                Objects.requireNonNullElseGet(
+                    findUnion(part),
+                    part.hasExemptions() && !part.keepsMostCells(part.ended())
+                        ? part::createAdditionWithoutExemptions
+                        : part::createAddition),
             onSaved);
     // As in a complete run, a new part gets its permits once a replacement has confirmed them.
     Map<ZonePart, Change> confirmationBySibling = new IdentityHashMap<>();
@@ -345,13 +350,13 @@ public final class ZoneSync {
 
   private void addZone(SourceZone zone, ZoneMatcher matcher, SourceHistory history) {
     List<StoredClosure> predecessors = matcher.listPredecessors(zone);
-    boolean isSuperseded =
-        predecessors.isEmpty()
-            ? (history.findLastCancellation(zone) instanceof ListedPlan cancellation
+    boolean isCancelled =
+        predecessors.size() < zone.parts.size()
+            && ((history.findLastCancellation(zone) instanceof ListedPlan cancellation
                     && laterChanges.checkPlan(cancellation))
                 || (history.findLastRemovedClosure(zone) instanceof ListedPlan removed
-                    && laterChanges.checkReplacement(removed))
-            : laterChanges.checkZone(zone, predecessors);
+                    && laterChanges.checkReplacement(removed)));
+    boolean isSuperseded = laterChanges.checkZone(zone, predecessors) || isCancelled;
     List<StoredClosure> candidates =
         predecessors.isEmpty() ? matcher.listCandidates(zone) : List.of();
     boolean bindsEmergencies =
@@ -436,10 +441,7 @@ public final class ZoneSync {
   private @Nullable Change findUnion(ZonePart part) {
     if (!part.hasExemptions()
         || part.outdated().isEmpty()
-        || !part.outdated().stream()
-            .allMatch(closure ->
-                2 * closure.listCells().intersectCells(PlanParts.listCells(part.plan())).size()
-                    > closure.listCells().size())) {
+        || !part.keepsMostCells(part.outdated())) {
       return null;
     }
     Change union = part.createUnion(comparison);

@@ -1,5 +1,6 @@
 """The files that every host of a run receives: a build, and a run directory with the cluster and the hosts' roles."""
 
+import bisect
 import json
 import os
 import ssl
@@ -7,6 +8,7 @@ import subprocess
 import urllib.request
 
 JAR_MODIFICATION_TIME = 1_700_000_000
+LAB_MAIN_CLASS = "com.nightjar.skyway.lab.LabCommand"
 
 
 def reset_jar_times(build_directory):
@@ -15,15 +17,22 @@ def reset_jar_times(build_directory):
         os.utime(jar, (JAR_MODIFICATION_TIME, JAR_MODIFICATION_TIME))
 
 
-def start_lab_command(build_directory, arguments, jvm_options=(), **process_options):
-    """Starts `skyway bench` or `skyway verify`, which bin/skyway offers only in a checkout."""
+def start_lab_command(build_directory, arguments, jvm_options=(), main_class=LAB_MAIN_CLASS, **process_options):
+    """By default starts `skyway bench` or `skyway verify`, which bin/skyway offers only in a checkout."""
     command = [
         *("bash", "-c", 'source "$0" && exec "$JAVA_HOME/bin/java" "$@"', build_directory / "bin/find-jdk.sh"),
         *(f"@{build_directory}/bin/jvm/common.options", *jvm_options),
-        *("-cp", f"{build_directory}/lib/*:{build_directory}/lab/*", "com.nightjar.skyway.lab.LabCommand"),
+        *("-cp", f"{build_directory}/lib/*:{build_directory}/lab/*:{build_directory}/classes", main_class),
         *arguments,
     ]
     return subprocess.Popen([str(word) for word in command], **process_options)
+
+
+def find_national_shard(cluster_directory):
+    """The national network is the last one of the rush's airspace."""
+    shard_map = json.loads((cluster_directory / "shard-map.json").read_text())
+    range_index = bisect.bisect_right(shard_map["first_zones"], shard_map["network_zones"][-1])
+    return shard_map["partition_shards"][shard_map["range_partitions"][range_index]]
 
 
 class RunDirectory:
@@ -40,8 +49,17 @@ class RunDirectory:
         self.nodes = json.loads((self.cluster_directory / "topology.json").read_text())["nodes"]
         self.tls_context = ssl.create_default_context(cafile=self.cluster_directory / "ca.crt")
 
+    def list_host_nodes(self, host):
+        return [node for node in self.nodes if node["host"] == host]
+
     def find_node(self, host):
-        return next((node for node in self.nodes if node["host"] == host), None)
+        return next(iter(self.list_host_nodes(host)), None)
+
+    def list_generator_roles(self):
+        """Returns each generator host with the name in its result files, which is that of its node if it has one."""
+        return [
+            (host, (self.find_node(host) or {"name": host})["name"]) for host in dict.fromkeys(self.generator_hosts)
+        ]
 
     def list_shard_groups(self):
         groups = {}

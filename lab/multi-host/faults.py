@@ -37,12 +37,13 @@ def kill_node_if_drawn(host, start_time, options):
 
 def restart_node_in_turn(host, start_time, options):
     sleep_until(start_time)
-    name, index = f"restarted-{options.number}", host.run.nodes.index(host.node)
+    index = host.run.nodes.index(host.node)
     if index > 0:
+        name = f"restarted-{options.number}-{index - 1}"
         download_file(host.run.nodes[index - 1]["host"], name, host.download_directory, 2 * options.seconds)
     host.process.stop_process(signal.SIGTERM)
     seconds = host.process.start_process()
-    publish_text(host.result_directory / name, "")
+    publish_text(host.result_directory / f"restarted-{options.number}-{index}", "")
     return seconds
 
 

@@ -4,30 +4,35 @@
 import argparse
 import signal
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from bundle import RunDirectory
 from faults import add_fault_options
 from load import run_load
 from node_process import NodeProcess
+from overload import add_overload_options, run_overload
 from result_files import serve_directory
 from verification import collect_records, export_listing, verify_records
 
 
 class Host:
-    """This machine's role and directories. node and process are None on a host without a node."""
+    """One role of this machine, and its directories. node and process are None on a host without a node."""
 
-    def __init__(self, options):
-        work_directory = options.work.resolve()
+    def __init__(self, options, run, node):
+        subdirectory = node["name"] if node and len(run.list_host_nodes(options.host)) > 1 else ""
+        work_directory = options.work.resolve() / subdirectory
         self.name = options.host
-        self.run = RunDirectory(options.run.resolve())
+        self.run = run
         self.build_directory = Path(__file__).resolve().parent.parent
-        self.result_directory = work_directory / "results"
+        self.result_directory = options.work.resolve() / "results"
         self.download_directory = work_directory / "downloads"
-        self.node = self.run.find_node(self.name)
-        data_directory = (options.disk or work_directory).resolve() / "skyway-benchmark-data"
+        self.node = node
+        self.role_name = node["name"] if node else self.name
+        data_directory = (options.disk or options.work).resolve() / subdirectory / "skyway-benchmark-data"
         self.process = self.node and NodeProcess(self.run, self.node, work_directory, data_directory)
         self.result_directory.mkdir(parents=True, exist_ok=True)
+        work_directory.mkdir(exist_ok=True)
 
 
 def serve_results(host, *_):
@@ -74,6 +79,7 @@ def create_parser():
     load.add_argument("--seconds", type=int, default=30, help="the measured duration")
     load.add_argument("--warm-up-seconds", type=int, default=15)
     add_fault_options(load)
+    add_overload_options(add_command("overload", run_overload))
     add_command("export", export_listing).add_argument("label", help="a name that no earlier export had")
     collect = add_command("collect", collect_records)
     collect.add_argument("label")
@@ -87,9 +93,15 @@ def main():
     options, other_options = parser.parse_known_args()
     if other_options and options.handler not in (start_node, run_load):
         parser.error(f"unrecognized arguments: {' '.join(other_options)}")
-    host = Host(options)
-    if host.node or host.name in host.run.generator_hosts or options.handler is serve_results:
-        sys.exit(options.handler(host, options, other_options))
+    run = RunDirectory(options.run.resolve())
+    nodes = run.list_host_nodes(options.host)
+    if options.handler is serve_results or (options.host in run.generator_hosts and not nodes):
+        sys.exit(options.handler(Host(options, run, None), options, other_options))
+    if options.host in run.generator_hosts and len(nodes) > 1:
+        parser.error(f"generator host {options.host} has {len(nodes)} nodes, expected at most 1")
+    with ThreadPoolExecutor(len(nodes) or 1) as executor:
+        exit_codes = executor.map(lambda node: options.handler(Host(options, run, node), options, other_options), nodes)
+        sys.exit(next(filter(None, list(exit_codes)), 0))
 
 
 if __name__ == "__main__":

@@ -43,7 +43,8 @@ def wait_for_nodes(run):
 def agree_on_start_time(host, options):
     """Returns the time at which the generators start, once all their hosts have begun this step."""
     run, name = host.run, f"start-{options.number}"
-    publish_text(host.result_directory / f"ready-{options.number}-{host.name}", "")
+    if host.name in run.generator_hosts:
+        publish_text(host.result_directory / f"ready-{options.number}-{host.name}", "")
     if host.name == run.generator_hosts[0]:
         sources = [(other, f"ready-{options.number}-{other}") for other in dict.fromkeys(run.generator_hosts)]
         download_files(sources, host.download_directory)
@@ -55,11 +56,10 @@ def agree_on_start_time(host, options):
     return start_time
 
 
-def reserve_booking_hours(host, options):
+def reserve_booking_hours(host, operation_count):
     """Returns the first hour after the bookings of the cluster's earlier loads, which would exclude this load's."""
-    file = host.result_directory / f"booked-hours-{host.run.cluster_id}"
+    file = host.result_directory / f"booked-hours-{host.run.cluster_id}-{host.role_name}"
     offset_hours = int(file.read_text()) if file.exists() else 0
-    operation_count = options.rate * (options.warm_up_seconds + options.seconds)
     file.write_text(str(offset_hours + math.ceil(operation_count / OPERATIONS_PER_HOUR) + FLIGHT_HOURS))
     return offset_hours
 
@@ -85,8 +85,9 @@ def run_generator(host, part, start_time, options, bench_options):
 def report_load(host, number):
     run, directory = host.run, host.download_directory
 
-    def download_usages(hosts):
-        files = download_available_files([(name, f"usage-{number}-{name}.json") for name in hosts], directory, 30)
+    def download_usages(roles):
+        sources = [(host_name, f"usage-{number}-{role_name}.json") for host_name, role_name in roles]
+        files = download_available_files(sources, directory, 30)
         return [json.loads(file.read_text()) for file in files]
 
     sources = [(name, f"summary-{number}-{part}.json") for part, name in enumerate(run.generator_hosts)]
@@ -103,8 +104,8 @@ def report_load(host, number):
     )
     latency_report += "\np99 of every 5 s, warm-up included: " + " ".join(f"{p99:.0f}" for _, p99 in intervals)
     print(latency_report, flush=True)
-    node_usages = download_usages(node["host"] for node in run.nodes)
-    usage_report = format_report(node_usages, download_usages(dict.fromkeys(run.generator_hosts)))
+    node_usages = download_usages((node["host"], node["name"]) for node in run.nodes)
+    usage_report = format_report(node_usages, download_usages(run.list_generator_roles()))
     print(usage_report)
     publish_text(host.result_directory / f"report-{number}.txt", f"{latency_report}\n{usage_report}\n")
     return process.returncode
@@ -116,7 +117,8 @@ def run_load(host, options, bench_options):
         raise SystemExit(f"--warm-up-seconds is {options.warm_up_seconds}, expected at least {RAMP_SECONDS}")
     start_time = agree_on_start_time(host, options)
     measurement_time = start_time + RAMP_SECONDS + options.warm_up_seconds
-    bench_options = [*bench_options, "--offset-hours", reserve_booking_hours(host, options)]
+    offset_hours = reserve_booking_hours(host, options.rate * (options.warm_up_seconds + options.seconds))
+    bench_options = [*bench_options, "--offset-hours", offset_hours]
     parts = [part for part, name in enumerate(host.run.generator_hosts) if name == host.name]
     with ThreadPoolExecutor(len(parts) + 1) as executor:
         generators = [executor.submit(run_generator, host, part, start_time, options, bench_options) for part in parts]
@@ -124,10 +126,10 @@ def run_load(host, options, bench_options):
         # Reading the counters takes CPU time, so it happens outside the measured period.
         sleep_until(measurement_time - 1)
         usage = measure_rates(host.process, measurement_time + options.seconds)
-        usage["name"] = host.node["name"] if host.node else host.name
+        usage["name"] = host.role_name
         if restart.result():
             usage["restart"] = restart.result()
-        publish_text(host.result_directory / f"usage-{options.number}-{host.name}.json", json.dumps(usage))
+        publish_text(host.result_directory / f"usage-{options.number}-{host.role_name}.json", json.dumps(usage))
         for generator in generators:
             generator.result()
     return report_load(host, options.number) if 0 in parts else 0

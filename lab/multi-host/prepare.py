@@ -9,11 +9,17 @@ import subprocess
 import tempfile
 from pathlib import Path
 
-from bundle import reset_jar_times, start_lab_command
+from bundle import find_national_shard, reset_jar_times, start_lab_command
 
 SCRIPT_DIRECTORY = Path(__file__).resolve().parent
 CHECKOUT_DIRECTORY = SCRIPT_DIRECTORY.parent.parent
 MATRIX_FILE = SCRIPT_DIRECTORY / "link-delays.json"
+
+
+def compile_national_load(output):
+    command = ["bash", "-c", 'source "$0" && exec "$JAVA_HOME/bin/javac" "$@"', output / "bin/find-jdk.sh"]
+    options = ["-proc:none", "-nowarn", "-cp", f"{output}/lib/*:{output}/lab/*", "-d", output / "classes"]
+    subprocess.run([*command, *options, CHECKOUT_DIRECTORY / "lab/shard-overload/NationalLoad.java"], check=True)
 
 
 def create_build(options, _):
@@ -25,6 +31,7 @@ def create_build(options, _):
     shutil.copytree(SCRIPT_DIRECTORY, output / "multi-host")
     shutil.copytree(CHECKOUT_DIRECTORY / "target/lib", output / "lib")
     shutil.copytree(CHECKOUT_DIRECTORY / "target/lab-lib", output / "lab", ignore=lambda *_: os.listdir(output / "lib"))
+    compile_national_load(output)
     reset_jar_times(output)
     subprocess.run([output / "bin/train"], check=True)
 
@@ -34,7 +41,8 @@ def write_topology(file, hosts):
     nodes = []
     for index, host in enumerate(hosts):
         shard, region = index // len(regions), regions[index % len(regions)]["name"]
-        address = {"host": host, "peer_port": 7000, "api_port": 8000}
+        port_offset = hosts[:index].count(host)
+        address = {"host": host, "peer_port": 7000 + port_offset, "api_port": 8000 + port_offset}
         nodes.append({"name": f"{region}-{shard}", "region": region, "shard": shard, **address})
     file.write_text(json.dumps({"regions": regions, "nodes": nodes}))
 
@@ -56,7 +64,14 @@ def create_cluster(options, init_options):
             *("--topology", topology_file),
             *("--airspace", f"{directory}/airspace.json", "--sample", f"{directory}/plans.jsonl"),
         ]
-        write_topology(topology_file, options.nodes)
+        hosts = options.nodes
+        if options.national_nodes:
+            # The shard map does not depend on the hosts, so a first one tells which shard has the national network.
+            write_topology(topology_file, [*hosts, *options.national_nodes])
+            subprocess.run([skyway, "init", *inputs, "--output", f"{directory}/first", *init_options], check=True)
+            index = find_national_shard(Path(directory, "first")) * len(options.national_nodes)
+            hosts = [*hosts[:index], *options.national_nodes, *hosts[index:]]
+        write_topology(topology_file, hosts)
         subprocess.run([skyway, "init", *inputs, "--output", cluster_directory, *init_options], check=True)
     shutil.copy(MATRIX_FILE, cluster_directory)
     command = [skyway, "token", "--cluster", cluster_directory, "--operator", "monitor", "--scope", "monitor"]
@@ -79,7 +94,8 @@ def main():
     cluster = commands.add_parser("cluster", help=create_cluster.__doc__)
     cluster.add_argument("--build", type=Path, required=True, help="the output of the build command")
     cluster.add_argument("--output", type=Path, required=True, help="a new directory")
-    cluster.add_argument("--nodes", nargs="+", required=True, metavar="HOST", help="12 for each shard")
+    cluster.add_argument("--nodes", nargs="+", required=True, metavar="HOST", help="12 for each shard; may repeat")
+    cluster.add_argument("--national-nodes", nargs="+", metavar="HOST", help="12 more, for the national network")
     cluster.add_argument("--generators", nargs="+", required=True, metavar="HOST", help="one for each process")
     cluster.add_argument("--profile", default="rush", help="the workload, as for `bench generate`")
     cluster.add_argument("--seed", type=int, default=1, help="the seed of the workload")

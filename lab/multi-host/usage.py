@@ -55,8 +55,8 @@ def count_unhealthy_seconds(process, end_time):
     return unhealthy_seconds
 
 
-def read_node_counters(process):
-    """Returns the node's CPU seconds, each kind of thread's seconds running and runnable, and its metrics."""
+def read_process_counters(process):
+    """Returns the node's CPU seconds, and each kind of thread's seconds running and runnable."""
     counters = collections.Counter()
     for task in Path(f"/proc/{process.find_process_id()}/task").iterdir():
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
@@ -65,6 +65,12 @@ def read_node_counters(process):
             counters.update({f"running/{name}": running_nanos / 1e9, f"runnable/{name}": runnable_nanos / 1e9})
     fields = Path(f"/proc/{process.find_process_id()}/stat").read_text().rpartition(")")[2].split()
     counters["process"] = (int(fields[11]) + int(fields[12])) / TICKS_PER_SECOND
+    return counters
+
+
+def read_node_counters(process):
+    """Returns the process's counters and the node's metrics."""
+    counters = read_process_counters(process)
     metrics = process.run.call_api(process.node, "/metrics")
     for name, value in re.findall(r"^skyway_(\w+_total|\w+_ratio)(?:\{.*\})? (\S+)", metrics, re.MULTILINE):
         counters[name] += float(value)

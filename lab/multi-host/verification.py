@@ -33,12 +33,12 @@ def export_listing(host, options, _):
         return 0
     if host.node in list_reporting_nodes(host.run):
         digest = retry_call(lambda: read_final_digest(host), "waiting for a final state", 300)
-        publish_text(host.result_directory / f"digest-{options.label}-{host.name}", digest)
+        publish_text(host.result_directory / f"digest-{options.label}-{host.role_name}", digest)
     if host.node not in host.run.list_exporting_nodes():
         return 0
     download_digests(host, options.label)
     host.process.stop_process(signal.SIGTERM)
-    listing_file = host.result_directory / f"listing-{options.label}-{host.name}"
+    listing_file = host.result_directory / f"listing-{options.label}-{host.role_name}"
     arguments = [
         *("bench", "export-listing", "--cluster", host.run.cluster_directory, "--name", host.node["name"]),
         *("--data", host.process.data_directory, "--output", f"{listing_file}.tmp"),
@@ -51,7 +51,7 @@ def export_listing(host, options, _):
 
 def download_digests(host, label):
     """Each region's digest covers all shards, so no node may stop before they are recorded."""
-    sources = [(node["host"], f"digest-{label}-{node['host']}") for node in list_reporting_nodes(host.run)]
+    sources = [(node["host"], f"digest-{label}-{node['name']}") for node in list_reporting_nodes(host.run)]
     if not download_available_files(sources, host.download_directory / label, 300):
         sys.exit("no region has recorded its digest")
 
@@ -61,7 +61,7 @@ def collect_records(host, options, _):
     run, label = host.run, options.label
     if host.name in run.generator_hosts:
         download_digests(host, label)
-        sources = [(node["host"], f"listing-{label}-{node['host']}") for node in run.list_exporting_nodes()]
+        sources = [(node["host"], f"listing-{label}-{node['name']}") for node in run.list_exporting_nodes()]
         for number in options.numbers:
             sources += [(name, f"history-{number}-{part}") for part, name in enumerate(run.generator_hosts)]
         download_files(sources, host.download_directory / label)

@@ -166,16 +166,22 @@ def run_load(cluster, options):
     return rows, {name: future.result() for name, future in futures.items()}
 
 
+def get_class_rank(row):
+    return ("national", "local", "closure", "emergency").index(row["class"])
+
+
 def print_timeline(cluster, rows, samples_by_name, interval):
     def compute_rate(samples, metric, index):
         start, end = samples[index][metric], samples[index + 1][metric]
         return max(0, end - start) / interval if start or samples[index]["serving"] else 0
 
-    print("second | national/s: verdicts, refusals, failures; ms: p50, p99, refusals' p99 | the same of local plans")
+    print(
+        "second | national/s: verdicts, refusals, failures; ms: p50, p99, refusals' p99 | local | closures | emergencies"
+    )
     print("       | national nodes serve, their cores | vote requests/s, deferrals/s | stolen cores")
     for index in sorted({row["interval"] for row in rows}):
         fields = [f"{index * interval:3d}"]
-        for row in sorted((row for row in rows if row["interval"] == index), key=lambda row: row["class"] == "local"):
+        for row in sorted((row for row in rows if row["interval"] == index), key=get_class_rank):
             rates = [f"{row[name] / interval:5.0f}" for name in ("verdicts", "refusals", "failures")]
             fields.append(" ".join(rates + [f"{row[name]:4.0f}" for name in ("p50", "p99", "refusal_p99")]))
         national_samples = [samples_by_name[node["name"]] for node in cluster.national_nodes]

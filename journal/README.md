@@ -43,6 +43,7 @@ The two `recovery-model-*.patch` files are separate changes to the C++ model of 
 | | [operator-quotas](operator-quotas.md) | How much memory and airspace may one operator hold? |
 | | [scaling](scaling.md) | What limits many shards on small machines? |
 | | [separate-machines](separate-machines.md) | What does the rush cost on 12 to 384 unselected machines? |
+| | [full-shard-on-separate-machines](full-shard-on-separate-machines.md) | Do credits hold with 12 regions of 16 shards? |
 | | [idle-polling](idle-polling.md) | Why do nodes fall behind on machines with idle cores? |
 | | [shard-credits](shard-credits.md) | How does a full shard bound the work that others send it? |
 | | [shard-fairness](shard-fairness.md) | Who waits, and who is refused, at a full shard? |

@@ -111,6 +111,8 @@ A shard that suddenly becomes n times slower therefore gets a backlog of about n
 In all, 3,236 to 17,130 plans had an unknown outcome with credits, against 76,509 and 88,467 (one run timed out). In the last 10 s every local plan had a verdict, at a p99 of 125 to 276 ms, against 53 to 81% at 7 to 13 s.
 In two of those runs a national node's store thread, which has a low priority, stalled on its full core.
 
+[With 12 regions of 16 shards on separate machines](full-shard-on-separate-machines.md), the lasting collapse is gone too, but the latency targets are missed.
+
 ## Cost
 
 Three regions of two shards shared 5 cores of a busy machine, with the first compiler tier only. Each workload ran once on that commit and once on the one before the credits, and passed `verify`. Every plan got its verdict without a retry.

@@ -18,4 +18,23 @@ Extending the protocol's own majority failed `NarrowLinkTest`: its loss also sto
 
 `ShareControllerTest` again requires a load of at most 0.85. The margin for steering now grows only with the part of the other node's delay that exceeds the target, which is also what the manual says. That was not measured by itself.
 
+**Runs.** Twelve secure regions, the emulator and the generator shared 32 EPYC cores at 40,000 operations/s. Processes spun from second 18 to 28 of 40. *Before* is ffb87025, and each row is one run. Only the last four were checked, and passed.
+
+| spinning | build | stolen s | 503 in those 22 s | normal after | other |
+|---|---|---|---|---|---|
+| 32 | before | 49 | 384,000 | over 12 s | |
+| | the first two fixes | 56 | 58,000 | 8 s | |
+| 16 | before | 15 | 717,000 | over 12 s | |
+| | nearly the first two and last two | 10 | 147,000 | 6 s | |
+| 8 | before | 149 | 176 | at once | 3,300 more 503 earlier, with stolen time |
+| | final (ee9696ca) | 90 | 42,000 | **over 12 s** | |
+| none | before | 17 | 0 | | nodes' CPU time 755 s, p99 297 ms; 94 to 106 from second 12 |
+| | final | 0 | 0 | | 630 s, p99 95 ms |
+
+**The final build did worse than the old one in its only pair.** The time of the stolen seconds was not recorded, so that may be the host, or a regression by any change between those commits. It needs alternating runs.
+Without spinning, the difference in CPU time follows the stolen time too; the runs show no cost, and no gain.
+
+`bookings` and `long-routes` did not collapse with either build, in single unchecked runs with 1 to 7 s stolen. Beside the bursts of `bookings`, the other operators' p99 of 2 s was 95 to 154 ms before and 95 to 160 after, with no refusal.
+In `long-routes` it was up to 946 ms in the first 6 s and then 119 to 181 before, and 103 to 235 after. So their earlier collapses probably needed a lack of CPU time. Long routes and bursts together, beyond the 5% in `bookings`, were not run.
+
 **Open.** A slow minority limits nobody, by design. When all nodes share one starved machine, the slower ones thus fall 1.5 s behind and answer 503, and their clients' retries load the others. It has no test in CI.

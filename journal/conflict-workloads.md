@@ -23,6 +23,8 @@ Five more runs, of `rush`, `long-routes` and `bookings`, lost 2.3 to 10.5 cores 
 
 ## Findings
 
+[Later runs](bug-starved-nodes-refuse.md) of `bookings` and `long-routes` did not collapse.
+
 **The stalls did not recur.** From 1.8 to 3.4 million operations, no second of the last build had a p99 above 107 ms. Neither run had a marking cycle or a growing heap, which refutes my guess that the heap outgrows its touched part.
 The slow seconds of *before* had stolen time or, twice, syncs of 50 and 117 ms on the shared disk. So the cause of the earlier stalls is still unknown. The p99 of 97 is within 5% of the 93 to 96 that `local-rush` had in other runs.
 

@@ -38,8 +38,14 @@ Latency counts from the intended send. Ranges are those of periods of 2 s. Each 
 | the same | 32,000 to 65,000 | 556 to 2,254 | 1,985, then not sent | 675,000 | 13 s |
 | the backlog as delay; first refusals wait only on local evidence | 31,000 to 44,000 | 153 to 363 | 1,651, or not sent | 29,000 | 14 s |
 | and the report, the limit of streams and the warm-up | 37,000 to 58,000 | 127 to 158 | 321 to 1,907 | 0 | 13 s |
+| before, a third time; answers checked | 42,000 to 84,000 | 452 to 2,096 | not sent | 156,000 | 6 s |
+| final (ee9696ca) | no result | | | | |
 
-The last three changes were measured only together. The first and third rows count caps as urgent.
+The final run exceeded its timeout of 270 s, while the host made the processors wait for 726 s. Whether the build had a part in that is unknown. **So the last fix below is unmeasured on real nodes, and both targets are missed in the last row with a result.**
+There, 2 to 27% of the new plans were refused from 4 to 12 s after the surge, against 14 to 61% in the second row. The throughput in the surge was 47,000 against 51,000 to 68,000.
+In the model, which has the final code, under 1% of the new requests are refused from 3 s after a surge, and the sockets' p99 is 103 ms. With retries after a second it is 522 ms.
+
+The three changes of the fourth row were measured only together. The first and third rows count caps as urgent.
 
 ## What failed
 

@@ -1,7 +1,7 @@
 # A revocation or cancellation reaches only one activation of a zone
 
 Reports: v6 tools 6
-Status: fixed
+Status: partly fixed
 
 An independent tester (a model) granted a permit by a closure's id. A sync added a second activation, and copied the permit. `permit ID --revoke` then exited with 0, but the operator's flight in that activation was admitted.
 The same happened with a part's reference after the publisher had only reordered the file. `cancel --reference` reopened only the first part.
@@ -11,6 +11,9 @@ The same happened with a part's reference after the publisher had only reordered
 **Fix.** `permit --revoke` also revokes in the zone's other parts. A grant stays with the named part. `cancel --reference` takes all unreplaced parts. Parts are numbered by their times.
 The Java client's `changePermits` still changes only the closure that it names: its argument is any function, from which no revocation can be separated.
 
-**Test.** `revocationByIdOrPartReachesEveryActivation`, `cancellationByReferenceReopensEveryActivation` and `reorderedActivationsChangeNothing` in `ZoneIdentityClusterTest` failed without the fix. The tester's script passes in both cases.
+**Test.** `revocationByIdOrPartReachesEveryActivation`, `cancellationByReferenceReopensEveryActivation` and `reorderedActivationsChangeNothing` in `ZoneActivationClusterTest` failed without the fix. The tester's script passes in both cases.
 
 **Retest.** A second tester read that a revocation during a sync missed the new part, which gets its permits last. The command now replaces such a part by an equal plan, so the sync's grant is excluded. That part then lacks the other operators' permits too. The test is `revocationDuringASyncReachesTheNewActivation`.
+
+**Still open.** Before `cluster finalize`, a further activation is named `#2 NAME`, which the command does not take for a part. It could also revoke in numbered closures with the same name and outline; that was not built.
+`revocationStillMissesANumberedActivationBeforeTheFinalization` expects the bug.

@@ -67,3 +67,20 @@ An independent reviewer (a model) read every test, checker and harness that lost
 | the generator | It encodes ahead of the schedule, writes its own HTTP/2 frames, and uses Reno. | Equal as a recorder. Its own delays fall, so compare two builds only with one generator. |
 | `LinkTest`, `TermExtractorTest`, `JsonInputTest`, `ZoneSyncClusterTest`, `SalvageBackupTest`, `test_upgrades.py`, `test_tokens.py` | more cases, and one expected failure that now passes | Stricter. |
 | all others | signatures, added tests, and moved fixtures | Equal. |
+
+## From ffb87025 to 228200a1
+
+An independent tester (a model) read the 46 tests and checkers that lost lines. These are weaker in some respect, and the others are equal or stricter. The replication tests now run version 6, and version 5 keeps only three in `ResumptionTest`.
+
+| file | change | verdict | why |
+|---|---|---|---|
+| SaturatedApiTest | The surge with retries lasts 8 s (was 10). Started share > 0.5 or 0.4 (was 0.8); 0.8 is now required only of a 60 s surge. With retries, the response p99 counts only urgent requests. The model reports an input delay up to 200 ms (was 100) | **weaker** in throughput and duration; stricter in latency | It accepts half the throughput in a short surge. 8 s ends where the known issue begins, so nothing tests 8 to 60 s, or bounds an ordinary request's first response. Stricter: 300 ms (was 400), bounds with retries (were expected above 2 s), no urgent refusal |
+| AcknowledgementScheduleTest | Up to 7 late acknowledgements (was 3), and no 503 (was 5) | **weaker** in one number; stricter overall | 7 late or failed in all, where 8 were allowed, and each must now succeed within the same time |
+| LayoutScheduleTest | One limit of 20 s for the whole change (was 12 s until ready, then 12 s) | **weaker** for one phase; stricter overall | Either phase may now exceed 12 s, but the sum is 20 s, not 24. A new test bounds the checkpoint at 3 s |
+| SecureClusterTest | A 503 "not final" is retried up to 10 times before 401 is required | **weaker**, justified | G1 permits it on a lagging node. SecureHttpApiTest now requires an immediate 401 on every HTTP route, and GrpcApiTest on every method |
+| GroupDelayTest | A silent node's delay is forgotten after 1,500 ms (was 200) | **weaker**, intended | It follows `REPORT_TIMEOUT_MICROS`. A new test pins the lower bound at 500 ms |
+| ProposalRetryTest | The first refusal is now retried without limited links | **weaker**, intended | An immediate 503 is no longer required. The final 503 is, after about 0.65 s |
+| simulator History | An empty `StoredPlan` read leaves the check of `latest` reads, and a `PlanById` follows in its place | **weaker** at the replica; equal for the API | It models the API's second read (K57), whose bound is the first one's `through`. The simulator cannot notice if the real API drops that read |
+| simulator ProgressChecker | The exemption covers each non-voting suspended node, not only those suspended at the repair | slightly **weaker** | A suspension that is reported within the notice time after the repair is now exempt, if the node had a refused connection or its group a SIGTERM. `findsSuspensionThatFollowsRepair` is kept |
+| test_restarts.py | `crash` loses its xfail. `refused` becomes `killed` (must pass) and `terminated` (xfail). `full-stop` (xfail) now waits 10 s. New `short-stop` | stricter, with one gap | `short-stop` turns a failure into `SetupError` if the start took over 8 s, which is still red. No case here has a refused connection |
+| ApiEventLoopsTest | The meter's test uses a fake clock; its handler is no longer added by hand | equal or stricter | It has an exact value, but needs 30 samples (60 ms) to return to 0, where one sufficed (**weaker**, follows the new estimator). gRPC is added |

@@ -348,3 +348,18 @@ def test_console_reads_the_withdrawal_of_a_kept_flight():
         result = cluster.start_process("node", "--input-type=module", "--eval", script).wait_for_result(check=False)
 
         assert result.stdout.strip() == withdrawal_id, result
+
+
+@pytest.mark.known_bug("salvaged-amendment-blocks-emergency")
+def test_flight_that_started_in_a_lost_version_is_not_withdrawn():
+    with Cluster(region_count=1, shard_count=2) as cluster:
+        kept_cells, lost_cells = cluster.group_cells_by_shard()
+        cluster.run_command("backup", "--output=first.backup")
+        first_id = cluster.submit_plan(create_flight("order", get_slot_start(), 900, cells=lost_cells[:1]))["id"]
+        amendment = create_flight("order", get_slot_start(1200), cells=kept_cells[:1], replaces=[first_id])
+        targets = [cluster.submit_plan(amendment)["id"]]
+        withdrawal = create_plan("authority", "withdrawal", replaces=targets, unless_started=True)
+        require(cluster.send_request("/v1/plans", withdrawal).status == 400, "the flight does not count as started")
+        salvage_without_second_shard(cluster)
+
+        assert cluster.send_request("/v1/plans", withdrawal).status == 400

@@ -3,65 +3,33 @@ package com.nightjar.skyway.cli.user;
 import static com.nightjar.skyway.cli.user.ZoneSource.createZone;
 import static com.nightjar.skyway.cli.user.ZoneSource.listActions;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatNoException;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.nightjar.skyway.api.ListedPlan;
-import com.nightjar.skyway.api.PlanStatus;
-import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.api.ZoneSyncAnswer;
 import com.nightjar.skyway.cli.CommandResult;
-import com.nightjar.skyway.client.SkywayClient;
-import com.nightjar.skyway.importer.ImportOptions;
-import com.nightjar.skyway.importer.Importer;
 import com.nightjar.skyway.model.Closures;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Permits;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Window;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
 import java.util.function.IntFunction;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * Permits follow a zone, and a late sync undoes nothing. A file is written as words of the form
- * {@code name:id:start:end}. A state has a letter for each unit: {@code P} has {@link #PERMITS},
- * {@code B} only binds emergencies, {@code x} is closed without either, and {@code .} is open.
- */
-class ZoneIdentityClusterTest extends AbstractFlightClusterTest {
-  private static final Permits PERMITS = new Permits(List.of("acme"), true);
-  private static final Map<Permits, String> LETTER_BY_PERMITS =
-      Map.of(PERMITS, "P", new Permits(List.of(), true), "B", Permits.NONE, "x");
-
-  private final AtomicInteger operatorCount = new AtomicInteger();
-  private ZoneSource source;
-
-  @BeforeEach
-  void createSource() {
-    String operator = "publisher-" + operatorCount.incrementAndGet();
-    source = new ZoneSource(clients.getClient(operator), operator);
-  }
-
+/** Permits follow a zone, and a late sync undoes nothing. */
+class ZoneIdentityClusterTest extends AbstractZoneClusterTest {
   /** The zone over unit 0 has the permits. */
   @ParameterizedTest(name = "{0}")
   @CsvSource(
@@ -285,65 +253,6 @@ class ZoneIdentityClusterTest extends AbstractFlightClusterTest {
     assertThat(readState()).isEqualTo("x.x.x.x.");
   }
 
-  private void submitEndedClosure(String reference, Permits permits, long endOffsetSeconds)
-      throws IOException {
-    Plan zone = importPlans(parseFile("R-12::0:1")).getFirst();
-    long endSeconds = Instant.now().getEpochSecond() + endOffsetSeconds;
-    Window window = Window.ofSeconds(endSeconds - 120, endSeconds);
-    clients.submitPlan(
-        Plan.ofConstraints(
-            source.operator(),
-            "zones/ch/" + reference,
-            Closures.editPermits(
-                List.of(zone.constraints().getFirst().withWindow(window)), _ -> permits)));
-  }
-
-  @Test
-  void secondActivationAsAnotherFeatureKeepsThePermits() {
-    Instant tomorrow = Instant.now().plusSeconds(86_400);
-    Map<String, Object> first = createZone("a", "", 0, 1, Map.of("end_time", tomorrow));
-    source.syncZones(List.of(first));
-    source.changePermits(0, _ -> PERMITS);
-    List<Map<String, Object>> file =
-        List.of(createZone("a", "", 0, 1, Map.of("start_time", tomorrow.plusSeconds(600))), first);
-
-    source.syncZones(file);
-
-    assertThat(readState()).isEqualTo("P.......");
-    assertThat(ZoneSource.findPermits(source.listPlans(), 0, tomorrow.plusSeconds(900)))
-        .isEqualTo(PERMITS);
-    source.syncZones(List.of(first));
-    assertThat(source.listClosures(0, tomorrow.plusSeconds(900))).isEmpty();
-    assertThat(readState()).isEqualTo("P.......");
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void newActivationBesideAnInvalidZoneGetsThePermitsUnlessTheyAreRevoked(boolean isRevoked)
-      throws IOException {
-    Instant tomorrow = Instant.now().plusSeconds(86_400);
-    Map<String, Object> first = createZone("a", "", 0, 1, Map.of("end_time", tomorrow));
-    Map<String, Object> second =
-        createZone("a", "", 0, 1, Map.of("start_time", tomorrow.plusSeconds(600)));
-    source.syncZones(List.of(first));
-    source.changePermits(0, _ -> PERMITS);
-    Permits remaining = new Permits(List.of(), true);
-    AtomicBoolean isRevocationDue = new AtomicBoolean(isRevoked);
-
-    runSync(
-        List.of(first, second, ZoneSource.INVALID_ZONE),
-        _ -> {
-          if (isRevocationDue.getAndSet(false)) {
-            source.changePermits(0, _ -> remaining);
-          }
-        });
-
-    assertThat(ZoneSource.findPermits(source.listPlans(), 0, tomorrow.plusSeconds(900)))
-        .isEqualTo(isRevoked ? remaining : PERMITS);
-    assertThat(source.syncZones(List.of(first, second, ZoneSource.INVALID_ZONE)).changes())
-        .isEmpty();
-  }
-
   /** The revocation changes only the activation in force, which then leaves the source. */
   @ParameterizedTest
   @ValueSource(strings = {"authority", "other reference", "rename"})
@@ -375,49 +284,6 @@ class ZoneIdentityClusterTest extends AbstractFlightClusterTest {
     assertThat(readState()).isEqualTo("...x....");
     source.syncZones(parseFile("a::0:1 b::3:4"), source.readSeparatingTime());
     assertThat(readState()).isEqualTo("x..x....");
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void revocationByIdOrPartReachesEveryActivation(boolean isById) throws IOException {
-    Instant tomorrow = Instant.now().plusSeconds(86_400);
-    List<Map<String, Object>> file = createActivations(tomorrow);
-    PlanId firstId = source.syncZones(file.subList(0, 1)).changes().getFirst().id();
-    source.changePermits(0, _ -> PERMITS);
-    source.syncZones(file);
-
-    CommandResult result =
-        runAsSource(
-            "permit",
-            isById ? firstId.toString() : "--reference=zones/ch/a (1/2)",
-            "--revoke=acme");
-
-    assertThat(result.exitCode()).as("%s", result).isZero();
-    assertThat(readState()).isEqualTo("B.......");
-    assertThat(ZoneSource.findPermits(source.listPlans(), 0, tomorrow.plusSeconds(900)))
-        .isEqualTo(new Permits(List.of(), true));
-  }
-
-  @Test
-  void cancellationByReferenceReopensEveryActivation() throws IOException {
-    Instant tomorrow = Instant.now().plusSeconds(86_400);
-    List<Map<String, Object>> file = createActivations(tomorrow);
-    source.syncZones(file.subList(0, 1));
-    source.syncZones(file);
-
-    CommandResult result = runAsSource("cancel", "--reference=zones/ch/a");
-
-    assertThat(result.exitCode()).as("%s", result).isZero();
-    assertThat(readState()).isEqualTo("........");
-    assertThat(source.listClosures(0, tomorrow.plusSeconds(900))).isEmpty();
-  }
-
-  @Test
-  void reorderedActivationsChangeNothing() {
-    List<Map<String, Object>> file = createActivations(Instant.now().plusSeconds(86_400));
-    source.syncZones(file);
-
-    assertThat(source.syncZones(file.reversed()).changes()).isEmpty();
   }
 
   @Test
@@ -453,48 +319,6 @@ class ZoneIdentityClusterTest extends AbstractFlightClusterTest {
   }
 
   @Test
-  void revocationDuringASyncReachesTheNewActivation() throws IOException {
-    Instant tomorrow = Instant.now().plusSeconds(86_400);
-    List<Map<String, Object>> file = createActivations(tomorrow);
-    source.syncZones(file.subList(0, 1));
-    source.changePermits(0, _ -> PERMITS);
-    AtomicBoolean isRevoked = new AtomicBoolean();
-
-    runSync(
-        file,
-        plan -> {
-          if (plan.reference().endsWith("(2/2)")
-              && !plan.replaces().isEmpty()
-              && !isRevoked.getAndSet(true)) {
-            assertThatNoException()
-                .isThrownBy(() ->
-                    assertThat(
-                            runAsSource("permit", "--reference=zones/ch/a", "--revoke=acme")
-                                .exitCode())
-                        .isZero());
-          }
-        });
-
-    assertThat(isRevoked).isTrue();
-    assertThat(ZoneSource.findPermits(source.listPlans(), 0, tomorrow.plusSeconds(900)))
-        .isEqualTo(new Permits(List.of(), true));
-  }
-
-  @Test
-  void resendUndoesNoCancellationOfOneActivation() {
-    Instant tomorrow = Instant.now().plusSeconds(86_400);
-    Instant asOf = source.readSeparatingTime();
-    source.syncZones(createActivations(tomorrow), asOf);
-    Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(3));
-    cancelClosure(source.listClosures(0, Instant.now()).getFirst(), "authority");
-
-    ZoneSyncAnswer answer = source.syncZones(createActivations(tomorrow), asOf);
-
-    assertThat(answer.defect()).contains("changed after");
-    assertThat(readState()).isEqualTo("........");
-  }
-
-  @Test
   void changeOfANamesakeLeavesThePermitsOfAnEndedZone() throws IOException {
     submitEndedClosure("R-12 [west]", PERMITS, -300);
     Plan namesake = importPlans(parseFile("R-12::3:4")).getFirst();
@@ -524,30 +348,6 @@ class ZoneIdentityClusterTest extends AbstractFlightClusterTest {
     source.syncZones(parseFile("invalid a:outer:0:5"));
 
     assertThat(readState()).isEqualTo("PPPPP...");
-  }
-
-  private static List<Map<String, Object>> createActivations(Instant firstEnd) {
-    return List.of(
-        createZone("a", "", 0, 1, Map.of("end_time", firstEnd)),
-        createZone("a", "", 0, 1, Map.of("start_time", firstEnd.plusSeconds(600))));
-  }
-
-  private CommandResult runAsSource(String... arguments) throws IOException {
-    return clients
-        .createProxy(source.operator(), _ -> {})
-        .runCommand(
-            Stream.concat(Stream.of(arguments), Stream.of("--operator=" + source.operator()))
-                .toArray(String[]::new));
-  }
-
-  private void cancelClosure(ListedPlan closure, String removal) {
-    String operator = removal.equals("authority") ? "authority" : source.operator();
-    SkywayClient client = removal.equals("authority") ? authority : source.client();
-    assertThat(
-            client
-                .submitPlan(Plan.ofCancellation(operator, "reopened", List.of(closure.id())))
-                .status())
-        .isEqualTo(PlanStatus.ADMITTED);
   }
 
   @ParameterizedTest
@@ -651,70 +451,5 @@ class ZoneIdentityClusterTest extends AbstractFlightClusterTest {
 
     assertThat(runSync(proxy, parseFile("a::0:1 c::6:7")).exitCode()).isOne();
     assertThat(readState()).isEqualTo("x..x..x.");
-  }
-
-  private SubmissionProxy createVersion5Proxy() {
-    return createProxy(
-        "/v1/status", answer -> answer.withObjectProperty("cluster_version").put("active", 5));
-  }
-
-  private SubmissionProxy createProxy(String path, Consumer<ObjectNode> editAnswer) {
-    return new SubmissionProxy(
-        source.client(),
-        cluster.cluster.getTopology().nodes().getFirst(),
-        _ -> {},
-        (target, answer) -> {
-          if (target.equals(path)) {
-            editAnswer.accept((ObjectNode) answer);
-          }
-          return answer;
-        });
-  }
-
-  private String readState() {
-    List<ListedPlan> plans = source.listPlans();
-    return IntStream.range(0, 8)
-        .mapToObj(unit -> ZoneSource.findPermits(plans, unit, Instant.now()))
-        .map(permits -> permits == null ? "." : LETTER_BY_PERMITS.get(permits))
-        .collect(Collectors.joining());
-  }
-
-  private List<Plan> importPlans(List<Map<String, Object>> zones) throws IOException {
-    return new Importer(
-            authority.getAirspace(),
-            ImportOptions.createForZones(null, null, Set.of()),
-            Instant.now())
-        .importPlans(
-            new ByteArrayInputStream(ResponseJson.formatResponse(ZoneSource.createFile(zones))),
-            source.operator(),
-            null);
-  }
-
-  private CommandResult runSync(List<Map<String, Object>> zones, Consumer<Plan> beforeSubmission)
-      throws IOException {
-    return runSync(clients.createProxy(source.operator(), beforeSubmission), zones);
-  }
-
-  private CommandResult runSync(SubmissionProxy proxy, List<Map<String, Object>> zones)
-      throws IOException {
-    String file =
-        new String(
-            ResponseJson.formatResponse(ZoneSource.createFile(zones)), StandardCharsets.UTF_8);
-    return proxy.runCommand(
-        "zones", "sync", cluster.writeFile(file), "--operator=" + source.operator(), "--source=ch");
-  }
-
-  private static List<Map<String, Object>> parseFile(String words) {
-    return Stream.of(words.split(" "))
-        .map(word -> word.split(":", -1))
-        .map(fields ->
-            fields.length == 1
-                ? ZoneSource.INVALID_ZONE
-                : createZone(
-                    fields[0].replace('_', ' '),
-                    fields[1],
-                    Integer.parseInt(fields[2]),
-                    Integer.parseInt(fields[3])))
-        .toList();
   }
 }

@@ -1,0 +1,185 @@
+package com.nightjar.skyway.cli.user;
+
+import static com.nightjar.skyway.cli.user.ZoneSource.createZone;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.nightjar.skyway.api.ZoneSyncAnswer;
+import com.nightjar.skyway.cli.CommandResult;
+import com.nightjar.skyway.model.Permits;
+import com.nightjar.skyway.model.PlanId;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Zones with several activations, each of which is a closure of its own. */
+class ZoneActivationClusterTest extends AbstractZoneClusterTest {
+  /** Expects the known issue revocation-misses-part-of-zone. */
+  @Test
+  void revocationStillMissesANumberedActivationBeforeTheFinalization() throws IOException {
+    Instant tomorrow = Instant.now().plusSeconds(86_400);
+    List<Map<String, Object>> file = createActivations(tomorrow);
+    runSync(createVersion5Proxy(), file.subList(0, 1));
+    source.changePermits(0, _ -> PERMITS);
+    runSync(createVersion5Proxy(), file);
+
+    assertThat(runAsSource("permit", "--reference=zones/ch/a", "--revoke=acme").exitCode())
+        .isZero();
+
+    assertThat(ZoneSource.findPermits(source.listPlans(), 0, tomorrow.plusSeconds(900)))
+        .isEqualTo(PERMITS);
+  }
+
+  @Test
+  void secondActivationAsAnotherFeatureKeepsThePermits() {
+    Instant tomorrow = Instant.now().plusSeconds(86_400);
+    Map<String, Object> first = createZone("a", "", 0, 1, Map.of("end_time", tomorrow));
+    source.syncZones(List.of(first));
+    source.changePermits(0, _ -> PERMITS);
+    List<Map<String, Object>> file =
+        List.of(createZone("a", "", 0, 1, Map.of("start_time", tomorrow.plusSeconds(600))), first);
+
+    source.syncZones(file);
+
+    assertThat(readState()).isEqualTo("P.......");
+    assertThat(ZoneSource.findPermits(source.listPlans(), 0, tomorrow.plusSeconds(900)))
+        .isEqualTo(PERMITS);
+    source.syncZones(List.of(first));
+    assertThat(source.listClosures(0, tomorrow.plusSeconds(900))).isEmpty();
+    assertThat(readState()).isEqualTo("P.......");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void newActivationBesideAnInvalidZoneGetsThePermitsUnlessTheyAreRevoked(boolean isRevoked)
+      throws IOException {
+    Instant tomorrow = Instant.now().plusSeconds(86_400);
+    Map<String, Object> first = createZone("a", "", 0, 1, Map.of("end_time", tomorrow));
+    Map<String, Object> second =
+        createZone("a", "", 0, 1, Map.of("start_time", tomorrow.plusSeconds(600)));
+    source.syncZones(List.of(first));
+    source.changePermits(0, _ -> PERMITS);
+    Permits remaining = new Permits(List.of(), true);
+    AtomicBoolean isRevocationDue = new AtomicBoolean(isRevoked);
+
+    runSync(
+        List.of(first, second, ZoneSource.INVALID_ZONE),
+        _ -> {
+          if (isRevocationDue.getAndSet(false)) {
+            source.changePermits(0, _ -> remaining);
+          }
+        });
+
+    assertThat(ZoneSource.findPermits(source.listPlans(), 0, tomorrow.plusSeconds(900)))
+        .isEqualTo(isRevoked ? remaining : PERMITS);
+    assertThat(source.syncZones(List.of(first, second, ZoneSource.INVALID_ZONE)).changes())
+        .isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void revocationByIdOrPartReachesEveryActivation(boolean isById) throws IOException {
+    Instant tomorrow = Instant.now().plusSeconds(86_400);
+    List<Map<String, Object>> file = createActivations(tomorrow);
+    PlanId firstId = source.syncZones(file.subList(0, 1)).changes().getFirst().id();
+    source.changePermits(0, _ -> PERMITS);
+    source.syncZones(file);
+
+    CommandResult result =
+        runAsSource(
+            "permit",
+            isById ? firstId.toString() : "--reference=zones/ch/a (1/2)",
+            "--revoke=acme");
+
+    assertThat(result.exitCode()).as("%s", result).isZero();
+    assertThat(readState()).isEqualTo("B.......");
+    assertThat(ZoneSource.findPermits(source.listPlans(), 0, tomorrow.plusSeconds(900)))
+        .isEqualTo(new Permits(List.of(), true));
+  }
+
+  @Test
+  void cancellationByReferenceReopensEveryActivation() throws IOException {
+    Instant tomorrow = Instant.now().plusSeconds(86_400);
+    List<Map<String, Object>> file = createActivations(tomorrow);
+    source.syncZones(file.subList(0, 1));
+    source.syncZones(file);
+
+    CommandResult result = runAsSource("cancel", "--reference=zones/ch/a");
+
+    assertThat(result.exitCode()).as("%s", result).isZero();
+    assertThat(readState()).isEqualTo("........");
+    assertThat(source.listClosures(0, tomorrow.plusSeconds(900))).isEmpty();
+  }
+
+  @Test
+  void reorderedActivationsChangeNothing() {
+    List<Map<String, Object>> file = createActivations(Instant.now().plusSeconds(86_400));
+    source.syncZones(file);
+
+    assertThat(source.syncZones(file.reversed()).changes()).isEmpty();
+  }
+
+  @Test
+  void revocationDuringASyncReachesTheNewActivation() throws IOException {
+    Instant tomorrow = Instant.now().plusSeconds(86_400);
+    List<Map<String, Object>> file = createActivations(tomorrow);
+    source.syncZones(file.subList(0, 1));
+    source.changePermits(0, _ -> PERMITS);
+    AtomicBoolean isRevoked = new AtomicBoolean();
+
+    runSync(
+        file,
+        plan -> {
+          if (plan.reference().endsWith("(2/2)")
+              && !plan.replaces().isEmpty()
+              && !isRevoked.getAndSet(true)) {
+            assertThatNoException()
+                .isThrownBy(() ->
+                    assertThat(
+                            runAsSource("permit", "--reference=zones/ch/a", "--revoke=acme")
+                                .exitCode())
+                        .isZero());
+          }
+        });
+
+    assertThat(isRevoked).isTrue();
+    assertThat(ZoneSource.findPermits(source.listPlans(), 0, tomorrow.plusSeconds(900)))
+        .isEqualTo(new Permits(List.of(), true));
+  }
+
+  @Test
+  void resendUndoesNoCancellationOfOneActivation() {
+    Instant tomorrow = Instant.now().plusSeconds(86_400);
+    Instant asOf = source.readSeparatingTime();
+    source.syncZones(createActivations(tomorrow), asOf);
+    Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(3));
+    cancelClosure(source.listClosures(0, Instant.now()).getFirst(), "authority");
+
+    ZoneSyncAnswer answer = source.syncZones(createActivations(tomorrow), asOf);
+
+    assertThat(answer.defect()).contains("changed after");
+    assertThat(readState()).isEqualTo("........");
+  }
+
+  private static List<Map<String, Object>> createActivations(Instant firstEnd) {
+    return List.of(
+        createZone("a", "", 0, 1, Map.of("end_time", firstEnd)),
+        createZone("a", "", 0, 1, Map.of("start_time", firstEnd.plusSeconds(600))));
+  }
+
+  private CommandResult runAsSource(String... arguments) throws IOException {
+    return clients
+        .createProxy(source.operator(), _ -> {})
+        .runCommand(
+            Stream.concat(Stream.of(arguments), Stream.of("--operator=" + source.operator()))
+                .toArray(String[]::new));
+  }
+}

@@ -25,6 +25,8 @@ from .scenarios import DAY_SECONDS, advance_clocks, create_indexed_flight, creat
 PLAN_COUNT = 120
 CHECKPOINT_SECONDS = 6
 RECOVERY_SECONDS = 90
+# An idle machine needs up to 55 s. A scrub has the lowest priority.
+SCRUB_SECONDS = 150
 
 
 class CaseFailure(Exception):
@@ -155,10 +157,14 @@ class DamageSweep:
             self.add_plan(other_names[0])
 
             def is_detected() -> bool:
+                is_replaced = self.is_replaced(file, original.fileno(), case)
                 if case.kind in LOG_SEGMENTS and case.is_running:
                     is_logged = "replacing a damaged log segment" in cluster.processes[name].read_output()
-                    return is_logged and self.is_replaced(file, original.fileno(), case)
-                is_repaired = supervisor.count_repairs() > repair_count
+                    return is_logged and is_replaced
+                # A merge or a compaction can drop the damage unread.
+                is_repaired = supervisor.count_repairs() > repair_count or (
+                    is_replaced and case.kind.is_scrubbed and case.fault != "delete"
+                )
                 return bool(supervisor.exit_count or supervisor.list_set_aside()) or is_repaired
 
             # Either the reads or the scrub meet the damage first.
@@ -166,11 +172,13 @@ class DamageSweep:
                 self.check_node(supervisor)
             # A start reads the whole log, and leaves the stores to the scrub.
             needs_scrub = case.is_running or case.kind not in LOG_SEGMENTS
-            wait_seconds = max(case.kind.scrub_seconds * needs_scrub, CHECKPOINT_SECONDS * case.is_running)
+            wait_seconds = max(
+                SCRUB_SECONDS * (case.kind.is_scrubbed and needs_scrub), CHECKPOINT_SECONDS * case.is_running
+            )
             supervisor.poll_until(is_detected, wait_seconds)
             self.check_node(supervisor)
             outcome = "repaired" if supervisor.count_repairs() > repair_count else "served"
-            if case.kind.scrub_seconds and outcome == "served" and not self.is_replaced(file, original.fileno(), case):
+            if case.kind.is_scrubbed and outcome == "served" and not self.is_replaced(file, original.fileno(), case):
                 outcome = "kept the file"
             if case.is_running:
                 self.check_restart(case, supervisor)
@@ -211,7 +219,7 @@ class DamageSweep:
         self.cluster.terminate_nodes(supervisor.name)
         self.cluster.launch_nodes(supervisor.name)
         self.check_node(supervisor)
-        if case.kind.scrub_seconds:
+        if case.kind.is_scrubbed:
             assert (supervisor.exit_count, supervisor.list_set_aside()) == state, "the scrub has missed the damage"
 
     def check_node(self, supervisor: Supervisor) -> None:

@@ -78,14 +78,13 @@ def find_text(text: bytes) -> FieldLocator:
 class FileKind:
     """pattern is relative to the data directory, and ** matches the directory of a later generation.
 
-    scrub_seconds is the time in which a scrub must have found damage to the file, or 0 if none reads it.
     Of several matching files, the sweep takes the one at file_index, or else any.
     """
 
     name: str
     pattern: str
     fields: Mapping[str, FieldLocator]
-    scrub_seconds: int = 0
+    is_scrubbed: bool = False
     file_index: int | None = None
     needs_maintenance: bool = False
 
@@ -129,30 +128,29 @@ TABLE_FIELDS = {
     "magic": at_offset(-1),
 }
 STORE = "**/state/store*"
-BLOCK_SCRUB_SECONDS, INDEX_SCRUB_SECONDS, LOG_SCRUB_SECONDS = 50, 28, 90
 
 
 def list_database_kinds(name: str, *, needs_maintenance: bool) -> list[FileKind]:
     return [
-        FileKind(f"{name}/{pattern}", f"{STORE}/{name}/{pattern}", fields, scrub_seconds, None, needs_maintenance)
-        for pattern, fields, scrub_seconds in [
-            ("CURRENT", {"prefix": START, "number": at_offset(-2), "newline": at_offset(-1)}, INDEX_SCRUB_SECONDS),
-            ("MANIFEST-*", MANIFEST_FIELDS, INDEX_SCRUB_SECONDS),
-            ("*.sst", TABLE_FIELDS, INDEX_SCRUB_SECONDS),
-            ("IDENTITY", MIDDLE, 0),
-            ("OPTIONS-*", MIDDLE, 0),
-            ("*.log", {}, 0),
-            ("LO[CG]*", {}, 0),
+        FileKind(f"{name}/{pattern}", f"{STORE}/{name}/{pattern}", fields, is_scrubbed, None, needs_maintenance)
+        for pattern, fields, is_scrubbed in [
+            ("CURRENT", {"prefix": START, "number": at_offset(-2), "newline": at_offset(-1)}, True),
+            ("MANIFEST-*", MANIFEST_FIELDS, True),
+            ("*.sst", TABLE_FIELDS, True),
+            ("IDENTITY", MIDDLE, False),
+            ("OPTIONS-*", MIDDLE, False),
+            ("*.log", {}, False),
+            ("LO[CG]*", {}, False),
         ]
     ]
 
 
-BLOCKS = FileKind("plans.blocks", f"{STORE}/plans.blocks", BLOCK_FIELDS, BLOCK_SCRUB_SECONDS)
-REPAIRED_BLOCK = FileKind("repaired", f"{STORE}/repaired/*", CHECKED_FIELDS, BLOCK_SCRUB_SECONDS)
+BLOCKS = FileKind("plans.blocks", f"{STORE}/plans.blocks", BLOCK_FIELDS, is_scrubbed=True)
+REPAIRED_BLOCK = FileKind("repaired", f"{STORE}/repaired/*", CHECKED_FIELDS, is_scrubbed=True)
 TRAFFIC_SAMPLE = FileKind("traffic-sample", "traffic-sample.json.gz", MIDDLE)
 LOG_SEGMENTS = [
-    FileKind("log-segment", "**/state/log/*.log", LOG_FIELDS, LOG_SCRUB_SECONDS, file_index=0),
-    FileKind("prepared-segment", "**/state/log/*.log", LOG_HEADER_FIELDS, LOG_SCRUB_SECONDS, file_index=-1),
+    FileKind("log-segment", "**/state/log/*.log", LOG_FIELDS, is_scrubbed=True, file_index=0),
+    FileKind("prepared-segment", "**/state/log/*.log", LOG_HEADER_FIELDS, is_scrubbed=True, file_index=-1),
 ]
 FILE_KINDS = [
     FileKind("identity", "**/identity.properties", IDENTITY_FIELDS),
@@ -168,16 +166,18 @@ FILE_KINDS = [
     FileKind("layout", "layout.json", LAYOUT_FIELDS, needs_maintenance=True),
     FileKind("moves", "moves.json", list_text_fields("count", "peer_port", "checksum"), needs_maintenance=True),
     FileKind("suspensions", "suspensions.json", list_text_fields("operator", "version", "suspended", "checksum")),
-    FileKind("start-position", "start-position", list_binary_fields(START, value=8, complement=8), 0, None, True),
+    FileKind(
+        "start-position", "start-position", list_binary_fields(START, value=8, complement=8), needs_maintenance=True
+    ),
     TRAFFIC_SAMPLE,
     *LOG_SEGMENTS,
     FileKind("spare-segment", "**/state/log/*.spare", MIDDLE),
     BLOCKS,
     REPAIRED_BLOCK,
-    FileKind("plans.descriptors", f"{STORE}/plans.descriptors", DESCRIPTOR_FIELDS, INDEX_SCRUB_SECONDS),
+    FileKind("plans.descriptors", f"{STORE}/plans.descriptors", DESCRIPTOR_FIELDS, is_scrubbed=True),
     FileKind("committed-position", f"{STORE}/committed-position", CHECKED_FIELDS),
     FileKind("image", f"{STORE}/image/*", IMAGE_FIELDS),
-    FileKind("index/*.run", f"{STORE}/index/*.run", RUN_FIELDS, INDEX_SCRUB_SECONDS),
+    FileKind("index/*.run", f"{STORE}/index/*.run", RUN_FIELDS, is_scrubbed=True),
     *list_database_kinds("index", needs_maintenance=False),
     FileKind("stubs-used", f"{STORE}/stubs-used", {}, needs_maintenance=True),
     *list_database_kinds("stubs", needs_maintenance=True),

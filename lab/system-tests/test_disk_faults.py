@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from cluster_harness import NO_ANSWER, Cluster, create_flight, require, wait_until
+from cluster_harness import NO_ANSWER, Cluster, create_flight, poll_until, require, wait_until
 from cluster_harness.disk_faults import DiskFaults
 from cluster_harness.scenarios import DAY_SECONDS, advance_clocks, create_indexed_flight, create_small_cluster
 
@@ -57,6 +57,18 @@ def test_node_with_an_unreadable_file_recovers_from_its_peers(pattern):
 
         assert any(try_start() for _ in range(4)), "the node exited at four starts"
         assert cluster.poll_until_healthy(node, timeout_seconds=90), cluster.read_health()
+
+
+def test_scrub_repairs_an_unreadable_block_whose_page_is_cached():
+    with Cluster(init_options=["--partitions=1"], auto_start=False) as cluster:
+        faults = DiskFaults(cluster.directory)
+        cluster.environment = faults.environment
+        cluster.start_nodes()
+        cluster.submit_plan(create_indexed_flight("first", 0))
+
+        faults.fail_direct_reads(cluster.get_data_directory(cluster.names[0]) / "state/store/plans.blocks")
+
+        assert poll_until(lambda: cluster.read_metrics()["skyway_repaired_blocks_total"], 90, 1)
 
 
 def test_repeated_archive_completes_after_a_failed_stub_write():

@@ -9,12 +9,18 @@ from pathlib import Path
 import pytest
 
 from cluster_harness import (
+    CELL,
     Cluster,
     Json,
     allocate_port,
     create_flight,
+    create_plan,
+    create_window,
+    derive_cell,
+    format_time,
     get_slot_start,
     poll_until,
+    require,
     wait_until,
 )
 from cluster_harness.damage_sweep import select_cases, start_sweep
@@ -210,3 +216,26 @@ def test_node_that_missed_a_layout_change_returns_with_a_damaged_block():
             assert cluster.processes[name].poll() is not None
 
         assert cluster.read_plan(plan_id, node=name)["active"]
+
+
+@pytest.mark.known_bug("evaluation-waits-for-block-repair")
+def test_partition_decides_other_plans_while_an_evaluation_needs_a_damaged_block() -> None:
+    with Cluster(init_options=["--partitions=1"]) as cluster:
+        window, cells = create_window(get_slot_start(), 1800), [CELL, derive_cell(d9=0)]
+        freeze = {"type": "freeze", "cells": cells, **window}
+        blocks_files = [get_store_file(cluster, name, "plans.blocks") for name in cluster.names]
+        flight_id = cluster.submit_plan(create_flight("flight", get_slot_start(), 600))["id"]
+        wait_until(lambda: all(file.stat().st_size for file in blocks_files), 30, "the flight has its own block")
+        sizes = {file: file.stat().st_size for file in blocks_files}
+        cluster.submit_plan(create_plan("city", "freeze", constraints=[freeze]))
+        wait_until(lambda: all(file.stat().st_size > sizes[file] for file in sizes), 30, "the freeze is stored")
+        time.sleep(2)
+        for file in blocks_files:
+            flip_bit(file, 0.999)
+
+        position = {"cell": CELL, "layer": 0, "time": format_time(cluster.get_time())}
+        amendment = create_flight("exit", get_slot_start(), 300, cells=cells, replaces=[flight_id], exit=position)
+        response = cluster.send_request("/v1/plans?wait_ms=1000", amendment)
+        require(response.status != 400, f"the amendment got {response}")
+
+        assert cluster.send_request("/v1/plans?wait_ms=3000", create_indexed_flight("other", 1)).status == 200

@@ -1,6 +1,7 @@
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
+#include <fcntl.h>
 #include <fnmatch.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -12,7 +13,7 @@
 #define SECTOR_BYTES 4096
 
 /* The target of the symbolic link $DISK_FAULT_RULE is "delay MILLISECONDS PATH_PART", "eio INODE -",
-   "eio INODE SECTOR_OFFSET" or "write ERRNO PATH_PATTERN". */
+   "eio INODE SECTOR_OFFSET", "direct-eio INODE -" or "write ERRNO PATH_PATTERN". */
 static int read_rule(const char *kind, unsigned long *number, char *path_part) {
   char rule[256] = {0}, rule_kind[16];
   int saved_errno = errno;
@@ -61,6 +62,11 @@ static int fail_read(int descriptor, off64_t offset, size_t *size) {
   static unsigned long failed_inode;
   char offset_text[128];
   unsigned long inode;
+  if (read_rule("direct-eio", &inode, offset_text) && has_inode(descriptor, inode)
+      && fcntl(descriptor, F_GETFL) & O_DIRECT) {
+    errno = EIO;
+    return 1;
+  }
   if (!read_rule("eio", &inode, offset_text)) return 0;
   off64_t sector_offset = atol(offset_text);
   if (*offset_text != '-' && __atomic_exchange_n(&failed_inode, inode, __ATOMIC_RELAXED) != inode)

@@ -29,6 +29,10 @@ class DiskFaults:
         """
         self._set_rule(f"eio {path.stat().st_ino} {'-' if offset is None else offset - offset % SECTOR_BYTES}")
 
+    def fail_direct_reads(self, path: Path) -> None:
+        """Makes this file unreadable on the disk, while the page cache still has it."""
+        self._set_rule(f"direct-eio {path.stat().st_ino} -")
+
     def fail_next_write(self, path_pattern: str) -> None:
         """Makes one write to a file that matches the glob path_pattern fail with EIO, which ends the fault."""
         self._set_rule(f"write {errno.EIO} {path_pattern}")

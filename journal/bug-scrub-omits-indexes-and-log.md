@@ -20,6 +20,6 @@ An independent tester (a model) damaged an id run, which nothing noticed for two
 
 A false report would make all nodes discard their stores. So a failure counts only if the database or the id index still lists that file afterwards, for a run under the merge's lock.
 
-**Tests.** `ScrubTest`, and the running cases of the [damage sweep](damage-sweep.md).
+**Tests.** `ScrubTest`, `test_scrub_repairs_an_unreadable_block_whose_page_is_cached`, and the running cases of the [damage sweep](damage-sweep.md).
 
 **Cost.** Up to 2 MiB/s more reads, of which an idle node makes about 0.6 for its two log segments. Their effect on latency under load was not measured.

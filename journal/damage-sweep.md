@@ -19,4 +19,8 @@ A case passes if the node exits at most once, repeats a third of all verdicts, e
 
 ## Result
 
-The first 258 of the 399 cases of seed 1 passed, or found no such file.
+Seed 1 has 399 cases. They ran in two parts on a busy machine, with the [new scrubs](bug-scrub-omits-indexes-and-log.md), and the 17 of `started-shards` with `--shards 2`. One failed, through [two faults in one file](bug-identity-loses-its-checksum.md), which only a shared cluster can accumulate. 385 passed.
+
+13 found no file: a spare segment exists only after 16 MiB of log, `first-log` only during a recovery, and `log-lost` only after a lost log. A flip in the log's last frame passes for a torn write, as the format intends.
+
+Not covered: a log of several full segments, the files of format 1, the markers of a salvage, a divergence or an outdated store, and damage under load.

@@ -137,7 +137,8 @@ final class IdentityFile {
         version.equals("1")
             ? Format1Files.findRestoredPosition(root.resolve(FILE_NAME), logDirectory)
             : Long.parseLong(properties.getProperty(RESTORED_POSITION_KEY, "0"));
-    if (Integer.parseInt(version) < FORMAT_VERSION) {
+    // Without the checksum, whose name may be damaged, later damage would pass for another owner.
+    if (Integer.parseInt(version) < FORMAT_VERSION || !properties.containsKey(CHECKSUM_KEY)) {
       // An older program must refuse the directory, or it would set the newer files aside as
       // corrupt.
       writeIdentity();

@@ -161,6 +161,16 @@ class DataDirectoryTest {
   }
 
   @Test
+  void damagedNameOfChecksumDoesNotDisableItForLaterStarts() throws IOException {
+    Path file = root.resolve("identity.properties");
+    for (String field : List.of("checksum", "shard_map=")) {
+      Files.writeString(file, Files.readString(file).replace(field, field + "x"));
+      DataDirectory.open(root, IDENTITY).close();
+    }
+    assertThat(file).content().contains("checksum=").doesNotContain("shard_map=x");
+  }
+
+  @Test
   void closesExistingDirectoryToOtherUsers() throws IOException {
     Files.setPosixFilePermissions(root, PosixFilePermissions.fromString("rwxr-xr-x"));
     DataDirectory.open(root, IDENTITY).close();

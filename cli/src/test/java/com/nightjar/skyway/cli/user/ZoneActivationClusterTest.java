@@ -119,6 +119,15 @@ class ZoneActivationClusterTest extends AbstractZoneClusterTest {
     assertThat(source.listClosures(0, tomorrow.plusSeconds(900))).isEmpty();
   }
 
+  /** Expects the known issue repeated-cancellation-of-zone-fails. */
+  @Test
+  void repeatedCancellationOfSeveralActivationsStillFails() throws IOException {
+    source.syncZones(createActivations(Instant.now().plusSeconds(86_400)));
+    assertThat(runAsSource("cancel", "--reference=zones/ch/a").exitCode()).isZero();
+
+    assertThat(runAsSource("cancel", "--reference=zones/ch/a").exitCode()).isOne();
+  }
+
   @Test
   void reorderedActivationsChangeNothing() {
     List<Map<String, Object>> file = createActivations(Instant.now().plusSeconds(86_400));

@@ -15,6 +15,6 @@ A review of the journal (by a model) listed this. A node that was cut off or pau
 Sending the entry itself was rejected: it needs a new message, and a removed node keeps a valid certificate. Telling all peers would take N² connections. If all others know the entry, a tick misses a node with a probability of about e⁻² in a large cluster.
 `test_node_that_the_command_does_not_reach_learns_a_provisional_suspension_within_2_s` was an expected failure, and passes.
 
-**Still open.** A returning node serves until its first poll returns, for up to about 1 s, however old the suspension is. No test hits that interval. No backup has a provisional suspension, as the manual says.
+**Still open.** A returning node serves until its first poll returns, for up to about 1 s, however old the suspension is. An independent tester (a model) showed about 0.5 s after a pause, and none in 13 rounds after a partition. No test in the tree hits that interval. No backup has a provisional suspension, as the manual says.
 
 **Cost.** Ten more connections for each node after a return or a suspension.

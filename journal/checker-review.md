@@ -68,9 +68,9 @@ An independent reviewer (a model) read every test, checker and harness that lost
 | `LinkTest`, `TermExtractorTest`, `JsonInputTest`, `ZoneSyncClusterTest`, `SalvageBackupTest`, `test_upgrades.py`, `test_tokens.py` | more cases, and one expected failure that now passes | Stricter. |
 | all others | signatures, added tests, and moved fixtures | Equal. |
 
-## From ffb87025 to 228200a1
+## From ffb87025 to f61932a5
 
-An independent tester (a model) read the 46 tests and checkers that lost lines. These are weaker in some respect, and the others are equal or stricter. The replication tests now run version 6, and version 5 keeps only three in `ResumptionTest`.
+An independent tester (a model) read the tests and checkers that lost lines. These are weaker in some respect, and the others are equal or stricter. The replication tests now run version 6, and version 5 keeps only three in `ResumptionTest`.
 
 | file | change | verdict | why |
 |---|---|---|---|

@@ -15,3 +15,5 @@ Independent testers (models) read these, and nobody has run them. [The zones](bu
 - A healthy cluster occasionally answers 503 "got no position in time", once for eight plans during a layout change beside short stalls. That was seen.
 - A node whose clock was 60 days behind rejected its peers' certificates, so a bare majority that needed it did not serve. That was seen once.
 - On an overloaded machine, one node stayed at "1 of 3 members have answered" for 70 s beside two serving peers. That was seen once, and its logs are gone.
+- After a salvage, a lost delayed flight that is resent without `max_delay_seconds` books beside its kept amendment. With a shard down, `operator suspend` takes 30 to 42 s. Both were seen.
+- An ended zone may still lose its permits if another zone with its name changes while that one has no qualifier.

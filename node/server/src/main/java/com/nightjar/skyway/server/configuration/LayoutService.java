@@ -15,6 +15,7 @@ import com.nightjar.skyway.replica.ReplicaService;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** A node's layouts, and its part in changing them. The runtime implements it, thread-safely. */
 public interface LayoutService {
@@ -46,6 +47,9 @@ public interface LayoutService {
   VersionReport getVersionReport();
 
   ProvisionalSuspensions getSuspensions();
+
+  /** Returns the poll that brings {@link #getSuspensions} up to date after an outage, or null. */
+  @Nullable CompletableFuture<Void> findSuspensionPoll();
 
   /** Returns all suspensions, once they are on this node's disk. It blocks. */
   ProvisionalSuspensions addSuspension(ProvisionalSuspensions.Entry entry);

@@ -299,9 +299,17 @@ final class GenerationRuntime {
   /** Returns the nodes of this replica's group from which it receives no timely votes. */
   List<Topology.Node> listAbsentMembers() {
     List<ReplicationStatus.StreamStatus> streams = service.getStatus().replication().streams();
-    Topology topology = layout.topology();
+    List<Topology.Node> members = listMembers();
     return IntStream.range(0, streams.size())
         .filter(region -> !streams.get(region).isOwnerTimely())
+        .mapToObj(members::get)
+        .toList();
+  }
+
+  /** Returns the nodes of this replica's group, by region. */
+  List<Topology.Node> listMembers() {
+    Topology topology = layout.topology();
+    return IntStream.range(0, topology.regions().size())
         .mapToObj(region -> topology.nodes().get(topology.getNodeIndex(config.getShard(), region)))
         .toList();
   }

@@ -106,15 +106,39 @@ final class LayoutGossip {
         peers.stream()
             .filter(peer -> !peer.name().equals(nodeName))
             .limit(peerCount)
-            .map(peer -> startPoll(peer, receiver))
+            .map(peer -> startPoll(peer, receiver, _ -> {}))
             .toArray(CompletableFuture[]::new));
+  }
+
+  /**
+   * Polls the other {@code members} of this node's group. The result completes once the suspensions
+   * of a majority are merged, or all polls have ended.
+   */
+  CompletableFuture<Void> pollMajority(
+      List<Topology.Node> members, Consumer<ClusterLayouts> receiver) {
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    Set<String> mergedNames = ConcurrentHashMap.newKeySet();
+    Consumer<String> mergeListener =
+        name -> {
+          if (mergedNames.add(name) && mergedNames.size() >= members.size() / 2) {
+            result.complete(null);
+          }
+        };
+    var _ =
+        CompletableFuture.allOf(
+                members.stream()
+                    .filter(member -> !member.name().equals(nodeName))
+                    .map(member -> startPoll(member, receiver, mergeListener))
+                    .toArray(CompletableFuture[]::new))
+            .whenComplete((_, _) -> result.complete(null));
+    return result;
   }
 
   /** Polls a member that does not take part in its group, unless its last poll is unfinished. */
   void pollAbsentMember(Topology.Node member, Consumer<ClusterLayouts> receiver) {
     if (!member.name().equals(nodeName) && polledAbsentNames.add(member.name())) {
       var _ =
-          startPoll(member, receiver)
+          startPoll(member, receiver, _ -> {})
               .whenComplete((_, _) -> polledAbsentNames.remove(member.name()));
     }
   }
@@ -203,18 +227,21 @@ final class LayoutGossip {
         restoredStart.getMemberState());
   }
 
-  private CompletableFuture<Void> startPoll(Topology.Node node, Consumer<ClusterLayouts> receiver) {
+  /** {@code mergeListener} gets the name of {@code node} once its suspensions are merged. */
+  private CompletableFuture<Void> startPoll(
+      Topology.Node node, Consumer<ClusterLayouts> receiver, Consumer<String> mergeListener) {
     PeerAddress peer = createAddress(node);
     return CompletableFuture.allOf(
         Stream.concat(Stream.of(peer), Stream.ofNullable(moves.findEarlierAddress(node.name())))
             .distinct()
             .map(address ->
                 CompletableFuture.runAsync(
-                    () -> pollPeer(address, receiver), Thread::startVirtualThread))
+                    () -> pollPeer(address, receiver, mergeListener), Thread::startVirtualThread))
             .toArray(CompletableFuture[]::new));
   }
 
-  private void pollPeer(PeerAddress peer, Consumer<ClusterLayouts> receiver) {
+  private void pollPeer(
+      PeerAddress peer, Consumer<ClusterLayouts> receiver, Consumer<String> mergeListener) {
     try {
       long startNanos = System.nanoTime();
       long startPosition = restoredStart.getPositions().findLowestPosition();
@@ -226,6 +253,7 @@ final class LayoutGossip {
         versions.receivePeerVersion(summary.clusterVersion());
         lacksSuspension =
             !suspensions.mergeValue(summary.suspensions()).equals(summary.suspensions());
+        mergeListener.accept(peer.name());
         moves.receiveMoves(summary.moves());
         announceMove(peer, summary.moves().getMoveCount(nodeName));
         restoredStart.addPositions(summary.startPositions());

@@ -17,6 +17,7 @@ import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.server.cluster.Lineage;
 import com.nightjar.skyway.server.cluster.NodeDirectory;
 import com.nightjar.skyway.server.cluster.NodeLayoutCopy;
+import com.nightjar.skyway.server.scheduling.PeriodicTask;
 import com.nightjar.skyway.server.scheduling.StepScheduler;
 import com.nightjar.skyway.server.transport.PeerListener;
 import com.nightjar.skyway.storage.DataDirectory;
@@ -65,6 +66,12 @@ final class LayoutManager {
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("layout").daemon().factory());
+
+  /** It runs nothing else, because a long task would look like a pause. */
+  private final ScheduledExecutorService contactThread =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("contact-check").daemon().factory());
+
   private final NodeSettings settings;
   private final NodeDirectory directory;
   private final FailureLatch failure;
@@ -77,6 +84,7 @@ final class LayoutManager {
   private final VersionManager versions;
   private final MoveRegistry moves;
   private final GossipedValue<ProvisionalSuspensions> suspensions;
+  private final SuspensionRefresher suspensionRefresher;
   private final Generations generations;
   private final FirstStartGuard firstStart;
   private final AtomicBoolean isPollRequested = new AtomicBoolean(true);
@@ -176,6 +184,12 @@ final class LayoutManager {
             failure,
             scheduler,
             lockListener);
+    suspensionRefresher =
+        new SuspensionRefresher(
+            System::nanoTime,
+            () -> generations.getService().getStatus().replication().hasMajority(),
+            () ->
+                gossip.pollMajority(generations.getCurrent().listMembers(), this::receiveLayouts));
     firstStart =
         new FirstStartGuard(
             settings,
@@ -218,6 +232,10 @@ final class LayoutManager {
 
   GossipedValue<ProvisionalSuspensions> getSuspensions() {
     return suspensions;
+  }
+
+  SuspensionRefresher getSuspensionRefresher() {
+    return suspensionRefresher;
   }
 
   VersionManager getVersions() {
@@ -289,6 +307,8 @@ final class LayoutManager {
             0,
             IDLE_POLL_INTERVAL.toMillis(),
             TimeUnit.MILLISECONDS);
+    PeriodicTask.startTask(
+        contactThread, SuspensionRefresher.CHECK_INTERVAL, suspensionRefresher::checkContact);
   }
 
   /** Any thread may call it. */
@@ -321,6 +341,7 @@ final class LayoutManager {
    * removed.
    */
   void stopReplicas() throws IOException, InterruptedException {
+    contactThread.close();
     if (!failure.hasFailed()) {
       storedHistory.recordLayouts(layouts, generations);
     }

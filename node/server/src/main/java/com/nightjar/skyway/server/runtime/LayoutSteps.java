@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Checks and runs what {@code skyway layout} asks of one node. */
 final class LayoutSteps implements LayoutService {
@@ -47,6 +48,11 @@ final class LayoutSteps implements LayoutService {
   @Override
   public ProvisionalSuspensions getSuspensions() {
     return manager.getSuspensions().getValue();
+  }
+
+  @Override
+  public @Nullable CompletableFuture<Void> findSuspensionPoll() {
+    return manager.getSuspensionRefresher().findPendingPoll();
   }
 
   @Override

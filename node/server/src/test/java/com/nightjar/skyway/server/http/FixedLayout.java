@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** One shard whose layout never changes. */
 record FixedLayout(Layout layout) implements LayoutService {
@@ -82,6 +83,11 @@ record FixedLayout(Layout layout) implements LayoutService {
   @Override
   public ProvisionalSuspensions getSuspensions() {
     return ProvisionalSuspensions.NONE;
+  }
+
+  @Override
+  public @Nullable CompletableFuture<Void> findSuspensionPoll() {
+    return null;
   }
 
   @Override

@@ -184,12 +184,7 @@ final class LayoutManager {
             failure,
             scheduler,
             lockListener);
-    suspensionRefresher =
-        new SuspensionRefresher(
-            System::nanoTime,
-            () -> generations.getService().getStatus().replication().hasMajority(),
-            () ->
-                gossip.pollMajority(generations.getCurrent().listMembers(), this::receiveLayouts));
+    suspensionRefresher = createSuspensionRefresher();
     firstStart =
         new FirstStartGuard(
             settings,
@@ -206,6 +201,13 @@ final class LayoutManager {
     storedHistory.recordLayouts(layouts, generations);
     directory.deleteAbandonedSuccessors(layouts);
     firstStart.recordAdvancedStores();
+  }
+
+  private SuspensionRefresher createSuspensionRefresher() {
+    return new SuspensionRefresher(
+        System::nanoTime,
+        () -> generations.getService().getStatus().replication().hasMajority(),
+        () -> gossip.pollMajority(generations.getCurrent().listMembers(), this::receiveLayouts));
   }
 
   ClusterLayouts getLayouts() {

@@ -1,6 +1,6 @@
 # The Java client's backlog delays healthy shards and abandons healthy nodes
 
-Reports: v5 clients 4, v5 clients 8
+Reports: v5 clients 4, v5 clients 8, v7 clients 1
 Status: fixed
 
 An independent tester (a model) found two effects of the client's queue of 256 submissions:
@@ -18,3 +18,14 @@ show both on 0.4.0.
 
 **Cost.** A client can have 512 submissions in flight for each shard. `submitPlanAsync` computes the plan's id in the caller's thread, since that
 selects the queue. A single thread that calls it still blocks at a failed shard's plan.
+
+## Plans that cross shards
+
+A later tester (a model) showed that the home shard is the wrong key. A crossing plan whose home is healthy gets 503 at once, and kept that shard's permit for 30 s of retries. At 100 such plans a second, independent plans took 25 s. They also used up its retry budget, and made the client avoid its nodes.
+
+**Fix.** Queues and budgets belong to the set of shards that a write needs (`WriteRoute`). After such a write's 503, the client avoids the node only if a health probe fails too.
+The client cannot know the shards of a replaced plan, so replacements share one further queue for each home shard. There, amendments of crossing flights can still delay other amendments during an outage, but no closure or new emergency.
+
+**Test.** `ClientOutcomeTest.refusedCrossingPlansLeaveTheirHomeShardItsQueueAndNode`.
+
+**Cost.** The limit of 256 applies to each set, so a client with many shards can have more in flight. With several shards it lists each plan's zones.

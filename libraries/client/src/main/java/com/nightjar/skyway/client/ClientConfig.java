@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param sessionFile where sessions outlive the process, or null to keep them in memory
  * @param timeout the limit for one request with all its retries
  * @param attemptTimeout the time after which a silent node is abandoned for the next
- * @param maxInFlightCount the number of unfinished submissions to one shard at which a new one
- *     blocks. Emergencies, amendments and closures are counted separately from other plans
+ * @param maxInFlightCount the number of unfinished submissions to one set of shards at which a new
+ *     one blocks. Emergencies, amendments and closures are counted separately from other plans
  * @param isDiscoveryEnabled whether the client also uses the other nodes of the topology
  * @param consistency of every read. By default, reads that can clear a flight are {@link
  *     Consistency#LATEST}

@@ -10,12 +10,16 @@ import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Steering;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.model.Zones;
 import java.net.http.HttpResponse;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Sends a request with the session to the node of its shard, and parses the answer. */
@@ -38,6 +42,35 @@ final class ClusterCaller {
     Airspace airspace = layout.getAirspace(plan);
     PlanValidator.validatePlan(plan, airspace);
     return PlanCodec.encodePlan(plan, airspace).id();
+  }
+
+  /**
+   * Returns the route of a request that files valid {@code plans}, the first of which has {@code
+   * id}.
+   */
+  WriteRoute findRoute(PlanId id, List<Plan> plans) {
+    LayoutCache.View view = layout.getView();
+    ShardMap shardMap = view.cluster().shardMap();
+    Set<Integer> shards = new HashSet<>();
+    for (Plan plan : shardMap.shardCount() == 1 ? List.<Plan>of() : plans) {
+      for (int zone : Zones.listPlanZones(id, plan, List.of(), layout.getAirspace(plan))) {
+        shards.add(shardMap.getShard(zone));
+      }
+      if (!plan.replaces().isEmpty()) {
+        shards.add(Destination.NO_SHARD);
+      }
+    }
+    shards.remove(shardMap.getHomeShard(id));
+    return new WriteRoute(id, Set.copyOf(shards));
+  }
+
+  /** Returns the route of a request that replaces the stored plan {@code id}. */
+  WriteRoute findReplacementRoute(PlanId id) {
+    return new WriteRoute(
+        id,
+        layout.getView().cluster().shardMap().shardCount() == 1
+            ? Set.of()
+            : Set.of(Destination.NO_SHARD));
   }
 
   /** Adds the configured consistency, or else {@code defaultConsistency}, to the parameters. */
@@ -66,21 +99,30 @@ final class ClusterCaller {
 
   /** Ignores the steering, so that one node chooses the delays of concurrent flights. */
   <T> T sendWrite(
-      PlanId id, String target, byte[] body, WriteState write, Class<T> type, long deadlineNanos) {
+      WriteRoute route,
+      String target,
+      byte[] body,
+      WriteState write,
+      Class<T> type,
+      long deadlineNanos) {
     return sendWithSession(
-        findHomeDestination(id), createWriteTarget(target), body, write, type, deadlineNanos);
+        findWriteDestination(route), createWriteTarget(target), body, write, type, deadlineNanos);
   }
 
-  /** Sends to the node of {@code id}, or to one that it names while it is busy. */
+  /** Sends to the node of {@code route}, or to one that it names while it is busy. */
   SubmitAnswer sendSteeredWrite(
-      PlanId id, String target, byte[] body, WriteState write, long deadlineNanos) {
+      WriteRoute route, String target, byte[] body, WriteState write, long deadlineNanos) {
     return sendWithSession(
-        steerDestination(findHomeDestination(id)),
+        steerDestination(findWriteDestination(route)),
         createWriteTarget(target),
         body,
         write,
         SubmitAnswer.class,
         deadlineNanos);
+  }
+
+  private Destination findWriteDestination(WriteRoute route) {
+    return findHomeDestination(route.id()).withOtherShards(route.otherShards());
   }
 
   private String createWriteTarget(String target) {

@@ -87,6 +87,11 @@ final class EndpointSelector {
     endpoint.suspicionNanos = suspicion.toNanos();
   }
 
+  /** Is {@link #recordFailure}, but only if a health probe fails too. */
+  synchronized void recordFailureIfUnhealthy(URI uri, Duration suspicion) {
+    startProbeIfDue(uri, () -> recordFailure(uri, suspicion));
+  }
+
   /** Probes the nearest {@code candidates}, and returns whether one has answered since the time. */
   synchronized boolean probeForResponse(List<URI> candidates, long sinceNanos) {
     probeNeighbors(candidates);
@@ -130,16 +135,28 @@ final class EndpointSelector {
   }
 
   private void probeNeighbors(List<URI> candidates) {
-    long nowNanos = nanoClock.getAsLong();
     for (URI uri : candidates.subList(0, Math.min(candidates.size(), PROBED_NEIGHBOR_COUNT + 1))) {
-      Endpoint endpoint = getEndpoint(uri);
-      if (!endpoint.isProbing
-          && nowNanos - endpoint.probeNanos >= PROBE_INTERVAL_NANOS
-          && !isSuspected(endpoint)) {
-        endpoint.isProbing = true;
-        endpoint.probeNanos = nowNanos;
-        var _ = healthProbe.apply(uri).thenAccept(isHealthy -> recordProbe(endpoint, isHealthy));
-      }
+      startProbeIfDue(uri, () -> {});
+    }
+  }
+
+  private void startProbeIfDue(URI uri, Runnable failureListener) {
+    long nowNanos = nanoClock.getAsLong();
+    Endpoint endpoint = getEndpoint(uri);
+    if (!endpoint.isProbing
+        && nowNanos - endpoint.probeNanos >= PROBE_INTERVAL_NANOS
+        && !isSuspected(endpoint)) {
+      endpoint.isProbing = true;
+      endpoint.probeNanos = nowNanos;
+      var _ =
+          healthProbe
+              .apply(uri)
+              .thenAccept(isHealthy -> {
+                recordProbe(endpoint, isHealthy);
+                if (!isHealthy) {
+                  failureListener.run();
+                }
+              });
     }
   }
 

@@ -1,16 +1,16 @@
 package com.nightjar.skyway.client;
 
 import com.nightjar.skyway.model.ErrorCode;
-import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.RequestException;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Limits the unfinished submissions. Each shard has its own queue, so that one shard's outage
- * delays no other, and a second one for urgent submissions. It is thread-safe.
+ * Limits the unfinished submissions. Each set of shards has its own queue, so that one shard's
+ * outage delays no plan of the others, and a second one for urgent submissions. It is thread-safe.
  */
 final class InFlightLimiter {
   /** One submission's share of the limit. */
@@ -19,7 +19,7 @@ final class InFlightLimiter {
     void close();
   }
 
-  private record QueueKey(int shard, boolean isUrgent) {}
+  private record QueueKey(int shard, Set<Integer> otherShards, boolean isUrgent) {}
 
   private final int maxInFlightCount;
   private final LayoutCache layout;
@@ -30,11 +30,12 @@ final class InFlightLimiter {
     this.layout = layout;
   }
 
-  Permit acquirePermit(PlanId routingId, boolean isUrgent, long deadlineNanos) {
-    int shard = layout.getView().cluster().shardMap().getShard(routingId.getHomeZone());
+  Permit acquirePermit(WriteRoute route, boolean isUrgent, long deadlineNanos) {
+    int shard = layout.getView().cluster().shardMap().getShard(route.id().getHomeZone());
     Semaphore permits =
         permitsByQueue.computeIfAbsent(
-            new QueueKey(shard, isUrgent), _ -> new Semaphore(maxInFlightCount, true));
+            new QueueKey(shard, route.otherShards(), isUrgent),
+            _ -> new Semaphore(maxInFlightCount, true));
     try {
       if (!permits.tryAcquire(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)) {
         throw new RequestException(

@@ -54,23 +54,23 @@ final class PlanSubmitter implements AutoCloseable {
 
   SubmitAnswer submitPlan(Plan plan) {
     long deadlineNanos = createDeadlineNanos();
-    PlanId id = caller.computePlanId(plan);
+    WriteRoute route = computeRoute(plan);
     return sendPlan(
-        plan, id, limiter.acquirePermit(id, isUrgent(plan), deadlineNanos), deadlineNanos);
+        plan, route, limiter.acquirePermit(route, isUrgent(plan), deadlineNanos), deadlineNanos);
   }
 
   CompletableFuture<SubmitAnswer> submitPlanAsync(Plan plan) {
     long deadlineNanos = createDeadlineNanos();
-    PlanId id;
+    WriteRoute route;
     try {
-      id = caller.computePlanId(plan);
+      route = computeRoute(plan);
     } catch (RequestException error) {
       return CompletableFuture.failedFuture(error);
     }
-    Permit permit = limiter.acquirePermit(id, isUrgent(plan), deadlineNanos);
+    Permit permit = limiter.acquirePermit(route, isUrgent(plan), deadlineNanos);
     try {
       // Only the copy can be cancelled, so the task always runs and releases its permit.
-      return callAsync(() -> sendPlan(plan, id, permit, deadlineNanos)).copy();
+      return callAsync(() -> sendPlan(plan, route, permit, deadlineNanos)).copy();
     } catch (RequestException error) {
       permit.close();
       throw error;
@@ -79,10 +79,10 @@ final class PlanSubmitter implements AutoCloseable {
 
   FlightAnswer submitFlight(Plan flight, Duration maxDelay) {
     long deadlineNanos = createDeadlineNanos();
-    PlanId id = caller.computePlanId(flight);
-    try (Permit _ = limiter.acquirePermit(id, isUrgent(flight), deadlineNanos)) {
+    WriteRoute route = computeRoute(flight);
+    try (Permit _ = limiter.acquirePermit(route, isUrgent(flight), deadlineNanos)) {
       return sendFlight(
-          flight, id, maxDelay, new WriteState(/* isPossiblySaved= */ false), deadlineNanos);
+          flight, route, maxDelay, new WriteState(/* isPossiblySaved= */ false), deadlineNanos);
     }
   }
 
@@ -142,14 +142,14 @@ final class PlanSubmitter implements AutoCloseable {
 
   private List<CompletableFuture<FlightAnswer>> sendBatch(
       List<Plan> flights, Duration maxDelay, long deadlineNanos) {
-    PlanId routingId = caller.computePlanId(flights.getFirst());
+    WriteRoute route = caller.findRoute(caller.computePlanId(flights.getFirst()), flights);
     boolean isUrgent = flights.stream().anyMatch(PlanSubmitter::isUrgent);
-    try (Permit _ = limiter.acquirePermit(routingId, isUrgent, deadlineNanos)) {
+    try (Permit _ = limiter.acquirePermit(route, isUrgent, deadlineNanos)) {
       WriteState write = new WriteState(/* isPossiblySaved= */ false);
       List<FlightBatchAnswer.Result> results =
           caller
               .sendWrite(
-                  routingId,
+                  route,
                   ApiRequest.createTarget(
                       "/v1/flights/batch", "max_delay_seconds", maxDelay.toSeconds()),
                   formatBatch(flights),
@@ -191,23 +191,23 @@ final class PlanSubmitter implements AutoCloseable {
     if (code == ErrorCode.OUTCOME_UNKNOWN) {
       write.recordUnknownOutcome();
     }
-    PlanId id;
+    WriteRoute route;
     try {
       if (!isTransient(code)) {
         throw new RequestException(code, error.message());
       }
-      id = caller.computePlanId(flight);
+      route = computeRoute(flight);
     } catch (RequestException failure) {
       throw write.resolveFailure(failure);
     }
-    return sendFlight(flight, id, maxDelay, write, deadlineNanos);
+    return sendFlight(flight, route, maxDelay, write, deadlineNanos);
   }
 
   private FlightAnswer sendFlight(
-      Plan flight, PlanId id, Duration maxDelay, WriteState write, long deadlineNanos) {
+      Plan flight, WriteRoute route, Duration maxDelay, WriteState write, long deadlineNanos) {
     return acceptFlight(
         caller.sendWrite(
-            id,
+            route,
             ApiRequest.createTarget("/v1/flights", "max_delay_seconds", maxDelay.toSeconds()),
             ResponseJson.formatResponse(Map.of("plan", flight)),
             write,
@@ -224,10 +224,11 @@ final class PlanSubmitter implements AutoCloseable {
 
   SubmitAnswer amendPlan(PlanId id, AmendRequest request) {
     long deadlineNanos = createDeadlineNanos();
-    try (Permit _ = limiter.acquirePermit(id, /* isUrgent= */ true, deadlineNanos)) {
+    WriteRoute route = caller.findReplacementRoute(id);
+    try (Permit _ = limiter.acquirePermit(route, /* isUrgent= */ true, deadlineNanos)) {
       SubmitAnswer answer =
           sendSubmission(
-              id,
+              route,
               "/v1/plans/" + id + "/amend",
               PlanWriter.DEFAULT.formatAmendRequest(request),
               deadlineNanos);
@@ -239,11 +240,11 @@ final class PlanSubmitter implements AutoCloseable {
   }
 
   PlanAnswer closeArea(Plan closure, Instant asOf, long deadlineNanos) {
-    PlanId id = caller.computePlanId(closure);
-    try (Permit _ = limiter.acquirePermit(id, /* isUrgent= */ true, deadlineNanos)) {
+    WriteRoute route = computeRoute(closure);
+    try (Permit _ = limiter.acquirePermit(route, /* isUrgent= */ true, deadlineNanos)) {
       PlanAnswer answer =
           caller.sendWrite(
-              id,
+              route,
               ApiRequest.createTarget("/v1/closures", "as_of", asOf),
               PlanWriter.DEFAULT.formatPlan(closure),
               new WriteState(/* isPossiblySaved= */ false),
@@ -267,6 +268,10 @@ final class PlanSubmitter implements AutoCloseable {
     executor.close();
   }
 
+  private WriteRoute computeRoute(Plan plan) {
+    return caller.findRoute(caller.computePlanId(plan), List.of(plan));
+  }
+
   private long createDeadlineNanos() {
     return System.nanoTime() + config.timeout().toNanos();
   }
@@ -277,23 +282,23 @@ final class PlanSubmitter implements AutoCloseable {
   }
 
   /** Releases the permit that the caller acquired. */
-  private SubmitAnswer sendPlan(Plan plan, PlanId id, Permit permit, long deadlineNanos) {
+  private SubmitAnswer sendPlan(Plan plan, WriteRoute route, Permit permit, long deadlineNanos) {
     try (permit) {
       SubmitAnswer answer =
-          sendSubmission(id, "/v1/plans", PlanWriter.DEFAULT.formatPlan(plan), deadlineNanos);
+          sendSubmission(route, "/v1/plans", PlanWriter.DEFAULT.formatPlan(plan), deadlineNanos);
       requireUnreplaced(plan, answer);
       return answer;
     }
   }
 
-  /** Sends {@code body} to the home shard of {@code routingId}, and waits for the verdict. */
+  /** Sends {@code body} to the home shard of {@code route}, and waits for the verdict. */
   private SubmitAnswer sendSubmission(
-      PlanId routingId, String path, byte[] body, long deadlineNanos) {
+      WriteRoute route, String path, byte[] body, long deadlineNanos) {
     // The node acknowledges within the attempt's timeout, even if the verdict is late.
     String target =
         ApiRequest.createTarget(path, "wait_ms", config.attemptTimeout().toMillis() / 2);
     Function<WriteState, SubmitAnswer> send =
-        write -> caller.sendSteeredWrite(routingId, target, body, write, deadlineNanos);
+        write -> caller.sendSteeredWrite(route, target, body, write, deadlineNanos);
     SubmitAnswer answer = send.apply(new WriteState(/* isPossiblySaved= */ false));
     session.acceptToken(answer.session());
     return answer.status() == PlanStatus.PENDING

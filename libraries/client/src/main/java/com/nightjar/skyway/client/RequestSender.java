@@ -49,12 +49,13 @@ final class RequestSender {
   /** A gateway gives these instead of forwarding. Its other errors say nothing about the plan. */
   private static final Set<Integer> GATEWAY_REFUSAL_STATUSES = Set.of(401, 403, 413, 429);
 
-  /** Each shard has its own, so that one shard's outage delays no retry at another. */
-  private record ShardLimits(RetryBudget retryBudget, FallbackLimiter fallbackLimiter) {}
+  /** One shard's outage must delay no retry of a request that does not need it. */
+  private record BudgetKey(int shard, Set<Integer> otherShards) {}
 
   private final ClientConfig config;
   private final HttpTransport transport;
-  private final Map<Integer, ShardLimits> limitsByShard = new ConcurrentHashMap<>();
+  private final Map<BudgetKey, RetryBudget> retryBudgets = new ConcurrentHashMap<>();
+  private final Map<Integer, FallbackLimiter> fallbackLimitersByShard = new ConcurrentHashMap<>();
   private final EndpointSelector selector;
   private volatile boolean hasReachedCluster;
 
@@ -188,17 +189,16 @@ final class RequestSender {
     return statusCode / 100 == 2;
   }
 
-  private ShardLimits createLimits() {
+  private RetryBudget createRetryBudget() {
     // Every request in flight can leave a failed node at once.
-    return new ShardLimits(
-        new RetryBudget(Math.max(MIN_RETRY_BURST, config.maxInFlightCount()), System::nanoTime),
-        new FallbackLimiter(System::nanoTime));
+    return new RetryBudget(Math.max(MIN_RETRY_BURST, config.maxInFlightCount()), System::nanoTime);
   }
 
   /** The attempts of one request. */
   private final class Exchange<T> {
     private final Destination destination;
-    private final ShardLimits limits;
+    private final RetryBudget retryBudget;
+    private final FallbackLimiter fallbackLimiter;
     private final ApiRequest request;
     private final HttpResponse.BodyHandler<T> handler;
     private final Function<T, byte[]> errorBodyReader;
@@ -219,7 +219,13 @@ final class RequestSender {
         Function<T, byte[]> errorBodyReader,
         long deadlineNanos) {
       this.destination = destination;
-      limits = limitsByShard.computeIfAbsent(destination.shard(), _ -> createLimits());
+      retryBudget =
+          retryBudgets.computeIfAbsent(
+              new BudgetKey(destination.shard(), destination.otherShards()),
+              _ -> createRetryBudget());
+      fallbackLimiter =
+          fallbackLimitersByShard.computeIfAbsent(
+              destination.shard(), _ -> new FallbackLimiter(System::nanoTime));
       this.deadlineNanos = deadlineNanos;
       this.request = request;
       write = Objects.requireNonNullElseGet(request.write(), () -> new WriteState(false));
@@ -267,7 +273,7 @@ final class RequestSender {
         untried.remove(endpoint);
         try {
           if (isFallback(endpoint) && !mayUseFallbacks) {
-            mayUseFallbacks = limits.fallbackLimiter().tryAcquireFallback();
+            mayUseFallbacks = fallbackLimiter.tryAcquireFallback();
             if (!mayUseFallbacks) {
               untried.removeIf(this::isFallback);
               continue;
@@ -331,8 +337,8 @@ final class RequestSender {
       hasReachedNode = true;
       if (isSuccess(response.statusCode())) {
         selector.recordResponse(endpoint, System.nanoTime() - startNanos);
-        limits.retryBudget().recordResponse();
-        limits.fallbackLimiter().recordResponse(isFallback(endpoint));
+        retryBudget.recordResponse();
+        fallbackLimiter.recordResponse(isFallback(endpoint));
         return response;
       }
       RequestException failure =
@@ -341,8 +347,10 @@ final class RequestSender {
       switch (failure.getCode()) {
         case OVERLOADED -> {}
         case UNAVAILABLE -> {
-          // A node that has passed on the shard's failure still serves its own shard.
-          if (!isFallback(endpoint) || limits.fallbackLimiter().isServedByFallback()) {
+          // A node that has passed on another shard's failure still serves its own shard.
+          if (!destination.otherShards().isEmpty()) {
+            selector.recordFailureIfUnhealthy(endpoint, REFUSAL_SUSPICION);
+          } else if (!isFallback(endpoint) || fallbackLimiter.isServedByFallback()) {
             selector.recordFailure(endpoint, REFUSAL_SUSPICION);
           }
         }
@@ -356,7 +364,7 @@ final class RequestSender {
           throw failure;
         }
         default -> {
-          limits.fallbackLimiter().recordResponse(isFallback(endpoint));
+          fallbackLimiter.recordResponse(isFallback(endpoint));
           throw failure;
         }
       }
@@ -378,7 +386,7 @@ final class RequestSender {
     }
 
     private void awaitRetryBudget() throws InterruptedException {
-      while (hasReachedNode && !limits.retryBudget().tryAcquireRetry()) {
+      while (hasReachedNode && !retryBudget.tryAcquireRetry()) {
         awaitRetry(ROUND_DELAY);
       }
       hasReachedNode = false;

@@ -3,8 +3,8 @@ package com.nightjar.skyway.client;
 import java.util.function.LongSupplier;
 
 /**
- * Limits the repeated attempts of one client's requests to one shard, so that an overload is not
- * multiplied. It is thread-safe.
+ * Limits the repeated attempts of one client's requests to one set of shards, so that an overload
+ * is not multiplied. It is thread-safe.
  */
 final class RetryBudget {
   private static final double RETRIES_PER_ANSWER = 0.1;

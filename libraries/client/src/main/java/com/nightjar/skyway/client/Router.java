@@ -75,6 +75,7 @@ final class Router {
         ? destination
         : new Destination(
             destination.shard(),
+            destination.otherShards(),
             Stream.concat(Stream.of(endpointsByNode.get(node)), endpoints.stream())
                 .distinct()
                 .toList(),

@@ -296,7 +296,7 @@ public final class SkywayClient implements AutoCloseable {
                 : Map.of("action", "revise", "plan", revision));
     ReviewAnswer answer =
         caller.sendWrite(
-            id,
+            caller.findReplacementRoute(id),
             "/v1/plans/" + id + "/review",
             body,
             new WriteState(/* isPossiblySaved= */ false),

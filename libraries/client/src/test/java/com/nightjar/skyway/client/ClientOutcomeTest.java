@@ -265,6 +265,44 @@ class ClientOutcomeTest {
   }
 
   @Test
+  void refusedCrossingPlansLeaveTheirHomeShardItsQueueAndNode() throws InterruptedException {
+    String otherCell =
+        Cells.formatCell(createFlightOfOtherShard().reservations().getFirst().cells().getCell(0));
+    Plan crossingFlight =
+        parsePlan(FLIGHT_JSON.replace("8926cb91287ffff", "8926cb91287ffff\", \"" + otherCell))
+            .withReference("crossing");
+    Plan flight =
+        createFlightOfShard(cluster.shardMap.getHomeShard(client.computePlanId(crossingFlight)));
+    AtomicBoolean hasOutageEnded = new AtomicBoolean();
+    cluster.healthStatus = 200;
+    cluster.responder =
+        (request, exchange) -> {
+          if (request.body().contains("crossing") && !hasOutageEnded.get()) {
+            MockCluster.writeError(exchange, ErrorCode.UNAVAILABLE);
+          } else {
+            writeResponse(exchange, PlanStatus.ADMITTED);
+          }
+        };
+    Duration timeout = Duration.ofSeconds(30);
+    try (SkywayClient limitedClient =
+        SkywayClient.connect(
+            cluster.createConfig().withTimeouts(timeout, timeout).withMaxInFlightCount(1))) {
+      var crossing = limitedClient.submitPlanAsync(crossingFlight);
+      while (cluster.requests.size() < 2) {
+        Thread.sleep(1);
+      }
+      limitedClient.submitPlan(flight);
+      assertThat(crossing).isNotDone();
+      hasOutageEnded.set(true);
+    }
+
+    assertThat(cluster.requests)
+        .filteredOn(request -> !request.body().contains("crossing"))
+        .singleElement()
+        .matches(request -> request.node().startsWith("home"));
+  }
+
+  @Test
   void sendsFewRequestsOfFailedShardToConfiguredNodeOfOtherShard() {
     Plan flight = createFlightOfShard(1);
     MockCluster.REGIONS.forEach(region -> cluster.stopNode(region + "-1"));

@@ -1,7 +1,7 @@
 # A large cluster's first overload opens all connections at once
 
 Reports: [the runs with 12 regions of 16 shards](full-shard-on-separate-machines.md)
-Status: open
+Status: fixed, but not measured on separate machines
 
 When the national shard first became full, healthy shards were overloaded too, for 8 s. In 10 s, 1,438 of 16,500 local plans were refused, 71 got no verdict, and 4,104 national plans had no known outcome.
 Up to 29 of the 180 other nodes did not serve, or did not answer the monitor. The national verdicts fell to 470 a second, and then recovered by themselves at the same load. Every answer was right.
@@ -20,12 +20,16 @@ That control also had compiled code for every other path of an overload, and les
 
 On the other set of machines, the first load was a rush at 20,000/s on cold nodes. For about 12 s nodes lost their majority and handshakes timed out, and 20,246 operations got no answer. The count was 331 before that set's first overload, which did not spread.
 
-**Options,** none built.
+**Fix.** A probe that opens a connection needs a token (`ConnectionBudget`). A worker has one for each other region, and gets two more a second, for the nearest regions first. So one failed shard is still probed everywhere at once.
+A shard that has reported a backlog gets no burst, because all senders would aim theirs at its nodes. The node that a failover actually uses needs no token, and if it fails too, all others are probed.
 
-| option | drawback |
+| rejected option | drawback |
 |---|---|
 | Open these connections slowly after the start | About 1,850 connections for each node with 85 shards |
-| Limit the first contacts a second, nearest regions first | A failover past several failed regions takes longer |
-| Probe one further region at each missed ping, and none while this node is late itself | The same |
+| Only a rate | Detecting that many shards are unreachable would take a minute |
+| Probe one further region at each missed ping | In an overload the other regions are late too, so all are soon probed |
 
-**Test.** `ShardDirectoryTest.contactsEveryNodeOfOtherShardsAfterShortDelayInOwnRegion` asserts the faulty behaviour. The overload itself needs separate machines: `lab/multi-host/host.py overload`.
+**Cost.** Without tokens, a first failover past two failed regions takes up to 0.7 s longer. A congested shard's failed node has its work spread over eleven regions only after 5 s.
+
+**Tests.** `ShardDirectoryTest`: after 0.5 s of silence in its region, a node of 16 shards has contacted at most 26 nodes elsewhere, against 165. For one congested shard it is 1, against 11.
+The overload itself needs separate machines (`lab/multi-host/host.py overload`), and was not run again. So it is not shown that the handshakes were its only cause.

@@ -75,7 +75,7 @@ A profiler ran on the national nodes for 8 s after the kill of set 1, and its st
 
 ## Why the targets are missed
 
-These causes are read from counters of one second, profiles and the source. None was confirmed by a change.
+These causes are read from counters of one second, profiles and the source. None was confirmed by a change. [A further one](bug-urgent-plans-wait-for-backlog.md), calls to lagging nodes, was later found and fixed.
 
 - **The capacity is not one number.** The same eleven nodes decided 27,600 and, 30 s later, 17,200, while their stolen time rose from 0.09 to 0.23 cores. So the share of 90% cannot be judged on these machines.
   A full national machine had about 1.55 busy cores and 0.2 stolen, of which the node used 1.0. No function stood out in the profiles, and `receiveVote` had about 13% of the deciding step, against 33 to 49% in the collapse.

@@ -12,7 +12,7 @@ the request waited 6 s for a 504. A plan that crossed into such a shard was stam
 | Send the request to several regions | Each stamps an attempt. Rejected without a measurement. |
 | **Probe all regions once the local node misses one ping** | No cost without a failure. The answers arrive while the local node becomes suspected. |
 
-A node that has answered is now preferred to one that has not. An unanswered remote node therefore needs no short timeout, and gets 600 ms, which
+[A budget](bug-first-overload-opens-all-connections.md) limits the probes that open a connection. A node that has answered is now preferred to one that has not. An unanswered remote node therefore needs no short timeout, and gets 600 ms, which
 allows for a new TLS connection. A shard without a node that answers is unreachable: new requests get 503, and those in flight end. A plan is not
 stamped while one of its shards has no healthy node.
 

@@ -106,7 +106,10 @@ final class ShardLoad {
   }
 
   Plan createCrossingFlight(SimulatedNode home, String operator, boolean isEmergency) {
-    Plan flight = createCrossingFlight(home);
+    return copyFlight(createCrossingFlight(home), operator, isEmergency);
+  }
+
+  static Plan copyFlight(Plan flight, String operator, boolean isEmergency) {
     return new Plan(
         operator,
         flight.reference(),

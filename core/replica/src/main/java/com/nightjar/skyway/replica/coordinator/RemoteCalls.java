@@ -109,7 +109,7 @@ final class RemoteCalls {
 
   <T> void callPartition(int partition, PartitionRequest<T> request, ResponseHandler<T> handler) {
     callNode(
-        directory.chooseNode(config.shardMap().getPartitionShard(partition)),
+        directory.chooseCurrentNode(config.shardMap().getPartitionShard(partition)),
         partition,
         request,
         handler);

@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Chooses the node that stands for another shard: the one in this region, or while that one is
  * suspected another that answers. Only shards in use are probed. Once the local node is late, all
- * regions are probed at once, so that a failover does not try failed regions in turn. See
- * journal/shard-failover.md.
+ * regions are probed at once, so that a failover does not try failed regions in turn. A probe that
+ * opens a connection needs the {@link ConnectionBudget}. See journal/shard-failover.md.
  */
 public final class ShardDirectory {
   private static final long PING_INTERVAL_MICROS = 50_000;
@@ -95,6 +95,7 @@ public final class ShardDirectory {
   private final PeerProbes peerProbes;
   private final List<Integer> regionsByDistance;
   private final Map<Integer, Peer> peersByNode = new HashMap<>();
+  private final ConnectionBudget connections;
   private final IntervalTimer pingTimer = new IntervalTimer(PING_INTERVAL_MICROS);
   private long nowMicros;
 
@@ -104,6 +105,7 @@ public final class ShardDirectory {
     this.registry = registry;
     this.outbox = outbox;
     regionsByDistance = config.topology().listRegionsByDistance(config.getRegion());
+    connections = new ConnectionBudget(config, registry.getLoads());
     peerProbes =
         new PeerProbes(
             config,
@@ -133,14 +135,16 @@ public final class ShardDirectory {
         .or(() -> findNearestNode(shard, Peer::isConfirmed))
         // Without a majority this region is probably isolated, so a node that has not answered will
         // not.
-        .or(() -> findNearestNode(shard, peer -> registry.hasMajority() && peer.isUsable()))
+        .or(() ->
+            findNearestNode(shard, peer -> registry.hasMajority() && peer.isUsable())
+                .map(this::recordChoice))
         .or(() -> findNearestNode(shard, peer -> peer.hasAnswered && peer.isResponsive()))
         .orElse(localNode);
   }
 
-  /** Like {@link #chooseNode(int)}, but prefers any usable node outside {@code avoidedNodes}. */
+  /** Like {@link #chooseCurrentNode}, but prefers any usable node outside {@code avoidedNodes}. */
   public int chooseNode(int shard, Set<Integer> avoidedNodes) {
-    int bestNode = chooseNode(shard);
+    int bestNode = chooseCurrentNode(shard);
     if (!avoidedNodes.contains(bestNode)) {
       return bestNode;
     }
@@ -148,7 +152,34 @@ public final class ShardDirectory {
         .map(region -> config.topology().getNodeIndex(shard, region))
         .filter(node -> !avoidedNodes.contains(node) && isUsable(node))
         .min(Comparator.comparing(node -> !isConfirmed(node)))
+        .map(this::recordChoice)
         .orElse(bestNode);
+  }
+
+  /** The caller sends to {@code node}, so its probes open no further connection. */
+  private int recordChoice(int node) {
+    connections.recordConnection(node);
+    return node;
+  }
+
+  /** Like {@link #chooseNode(int)}, but avoids a node that lags behind its majority. */
+  public int chooseCurrentNode(int shard) {
+    return shard != config.getShard() && isLagging(getLocalNode(shard))
+        ? findFailoverNode(shard).or(() -> findReportingNode(shard)).orElseGet(() -> chooseNode(shard))
+        : chooseNode(shard);
+  }
+
+  /** A worker that rarely uses {@code shard} has probed nobody, but sees the others' reports. */
+  private Optional<Integer> findReportingNode(int shard) {
+    return regionsByDistance.stream()
+        .map(region -> config.topology().getNodeIndex(shard, region))
+        .filter(node ->
+            isAnswering(node)
+                && findRecentReport(node) instanceof LoadReport report
+                && report.isHealthy()
+                && !isLagging(node)
+                && isUsable(node))
+        .findFirst();
   }
 
   /** Returns the node that takes a plan's calls in place of this region's, or else that one. */
@@ -159,15 +190,11 @@ public final class ShardDirectory {
   }
 
   /**
-   * Like {@link #chooseNode(int)}, but prefers a node to which a slow one hands off, unless it has
-   * a similar backlog. The slow node still pushes its votes, so the earlier of the two counts. A
-   * node that lags behind its majority is avoided like a failed one.
+   * Like {@link #chooseCurrentNode}, but prefers a node to which a slow one hands off, unless it has
+   * a similar backlog. The slow node still pushes its votes, so the earlier of the two counts.
    */
   public int chooseVotingNode(int shard) {
-    if (shard != config.getShard()) {
-      if (isLagging(getLocalNode(shard))) {
-        return findFailoverNode(shard).orElseGet(() -> chooseNode(shard));
-      }
+    if (shard != config.getShard() && !isLagging(getLocalNode(shard))) {
       for (Steering.Share share : registry.getLoads().getHandoff(getLocalNode(shard)).shares()) {
         if (isConfirmed(share.node())
             && getQueueDelayMicros(share.node())
@@ -176,7 +203,7 @@ public final class ShardDirectory {
         }
       }
     }
-    return chooseNode(shard);
+    return chooseCurrentNode(shard);
   }
 
   /** Returns the message of a plan's refusal by a node for which {@code shard} is unavailable. */
@@ -351,7 +378,11 @@ public final class ShardDirectory {
         }
       }
     }
+    openConnections();
     peersByNode.forEach((node, peer) -> {
+      if (!connections.hasConnection(node)) {
+        return;
+      }
       boolean isIdle =
           peer.isHealthy
               && nowMicros - peer.lastUseMicros > IDLE_INTERVAL_MICROS
@@ -366,6 +397,39 @@ public final class ShardDirectory {
       }
       peer.hasAnsweredInInterval = false;
     });
+  }
+
+  /** Permits the first probes of the nodes in use, the nearest regions first. */
+  private void openConnections() {
+    if (peersByNode.keySet().stream().allMatch(connections::hasConnection)) {
+      return;
+    }
+    for (int region : regionsByDistance) {
+      for (int shard = 0; shard < config.topology().getShardCount(); shard++) {
+        int node = config.topology().getNodeIndex(shard, region);
+        if (peersByNode.containsKey(node)
+            && !connections.hasConnection(node)
+            && (hasFailoverFailed(shard)
+                || connections.tryTakeToken(hasBacklog(getLocalNode(shard)), nowMicros))) {
+          connections.recordConnection(node);
+        }
+      }
+    }
+  }
+
+  /** Returns whether the two nearest nodes of {@code shard} have failed, and none has answered. */
+  private boolean hasFailoverFailed(int shard) {
+    for (int index = 0; index < regionsByDistance.size(); index++) {
+      Peer peer = peersByNode.get(config.topology().getNodeIndex(shard, regionsByDistance.get(index)));
+      if (index < 2 ? peer == null || peer.isUsable() : peer != null && peer.isConfirmed()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean hasBacklog(int node) {
+    return findRecentGrant(node) instanceof Grant grant && (grant.isCongested() || grant.isLagging());
   }
 
   /**

@@ -17,6 +17,7 @@ import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.replica.Query;
+import com.nightjar.skyway.replica.ReadBound;
 import com.nightjar.skyway.server.cluster.SecurityFiles;
 import com.nightjar.skyway.server.cluster.TokenKeys;
 import com.nightjar.skyway.server.grpc.v1.SkywayGrpc;
@@ -49,6 +50,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -59,6 +61,8 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -134,6 +138,27 @@ class GrpcApiTest {
         });
 
     assertThat(authority.submitPlan(emergency).getClosedIsUnknown()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readsClosuresAtPositionOfEmergencyUnlessThatIsOld(boolean isOld) {
+    List<ReadBound.Mode> modes = new CopyOnWriteArrayList<>();
+    server
+        .getReplica()
+        .interceptQueries((query, bound) -> {
+          if (query instanceof Query.ActivePlans) {
+            modes.add(bound.mode());
+          }
+        });
+
+    // This replica's positions start at the origin, far behind its clock.
+    long clockSeconds = server.getReplica().getServiceMicros() / 1_000_000;
+    server.getReplica().advancePositions(isOld ? 0 : clockSeconds + 2);
+
+    var _ = authority.submitPlan(createSubmission(TestServer.createFullPlan("faa")).build());
+
+    assertThat(modes).last().isEqualTo(isOld ? ReadBound.Mode.AT_LEAST : ReadBound.Mode.EXACT);
   }
 
   @Test

@@ -34,6 +34,15 @@ Extending the protocol's own majority failed `NarrowLinkTest`: its loss also sto
 **The final build did worse than the old one in its only pair.** The time of the stolen seconds was not recorded, so that may be the host, or a regression by any change between those commits. It needs alternating runs.
 Without spinning, the difference in CPU time follows the stolen time too; the runs show no cost, and no gain.
 
+Three such pairs followed, all checked, beside 8 spinning processes on a dedicated machine of 32 cores. *New* is near 6fb3f38c, and *old* precedes the changes for overloads.
+
+| | p99, ms | stolen s | CPU s |
+|---|---|---|---|
+| new | 124; 110; 107 | 6; 2; 1 | 696; 686; 651 |
+| old | 546; 109; 101 | 48; 1; 1 | 770; 658; 641 |
+
+Only the first old run had much stolen time, so a regression that needs stolen time is not ruled out.
+
 `bookings` and `long-routes` did not collapse with either build, in single unchecked runs with 1 to 7 s stolen. Beside the bursts of `bookings`, the other operators' p99 of 2 s was 95 to 154 ms before and 95 to 160 after, with no refusal.
 In `long-routes` it was up to 946 ms in the first 6 s and then 119 to 181 before, and 103 to 235 after. So their earlier collapses probably needed a lack of CPU time. Long routes and bursts together, beyond the 5% in `bookings`, were not run.
 

@@ -74,7 +74,7 @@ An independent tester (a model) read the tests and checkers that lost lines. The
 
 | file | change | verdict | why |
 |---|---|---|---|
-| SaturatedApiTest | The surge with retries lasts 8 s (was 10). Started share > 0.5 or 0.4 (was 0.8); 0.8 is now required only of a 60 s surge. With retries, the response p99 counts only urgent requests. The model reports an input delay up to 200 ms (was 100) | **weaker** in throughput and duration; stricter in latency | It accepts half the throughput in a short surge. 8 s ends where the known issue begins, so nothing tests 8 to 60 s, or bounds an ordinary request's first response. Stricter: 300 ms (was 400), bounds with retries (were expected above 2 s), no urgent refusal |
+| SaturatedApiTest | The surge with retries lasts 8 s (was 10). Started share > 0.5 or 0.4 (was 0.8); 0.8 is now required only of a 60 s surge. With retries, the response p99 counts only urgent requests. The model reports an input delay up to 200 ms (was 100) | **weaker** in throughput and duration; stricter in latency | It accepts half the throughput in a short surge. 8 s ends where the known issue begins, so nothing tests 8 to 60 s, or bounds an ordinary request's first response. Stricter: 300 ms (was 400), bounds with retries (were expected above 2 s), no urgent refusal. **Since [restored](bug-retries-keep-requests-in-sockets.md),** with expected failures |
 | AcknowledgementScheduleTest | Up to 7 late acknowledgements (was 3), and no 503 (was 5) | **weaker** in one number; stricter overall | 7 late or failed in all, where 8 were allowed, and each must now succeed within the same time |
 | LayoutScheduleTest | One limit of 20 s for the whole change (was 12 s until ready, then 12 s) | **weaker** for one phase; stricter overall | Either phase may now exceed 12 s, but the sum is 20 s, not 24. A new test bounds the checkpoint at 3 s |
 | SecureClusterTest | A 503 "not final" is retried up to 10 times before 401 is required | **weaker**, justified | G1 permits it on a lagging node. SecureHttpApiTest now requires an immediate 401 on every HTTP route, and GrpcApiTest on every method |

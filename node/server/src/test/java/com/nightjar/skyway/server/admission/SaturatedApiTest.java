@@ -1,6 +1,7 @@
 package com.nightjar.skyway.server.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nightjar.skyway.replica.NodeLoad;
 import java.util.ArrayDeque;
@@ -8,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -24,7 +26,7 @@ final class SaturatedApiTest {
   private static final double CAPACITY_PER_MILLI = 1_000.0 / (READ_MICROS + START_MICROS);
 
   /** A longer queue is in the client. */
-  private static final int MAX_MEASURED_MILLIS = 200;
+  private static final int MAX_MEASURED_MILLIS = 100;
 
   private static final int USUAL_PER_MILLI = 6;
   private static final int SURGE_PER_MILLI = 45;
@@ -34,6 +36,7 @@ final class SaturatedApiTest {
   private final Queue<Attempt> socket = new ArrayDeque<>();
   private final Queue<Attempt> retries = new ArrayDeque<>();
   private final List<Integer> firstResponseDelaysMillis = new ArrayList<>();
+  private final List<Integer> urgentResponseDelaysMillis = new ArrayList<>();
   private final List<Integer> socketDelaysMillis = new ArrayList<>();
   private int durationMillis = 10_000;
   private int urgentRefusalCount;
@@ -46,36 +49,60 @@ final class SaturatedApiTest {
   @Test
   void respondsPromptlyIfRefusedRequestsDoNotReturn() {
     runSurge(NO_RETRY, SURGE_PER_MILLI);
-    assertThat(computeP99Millis(firstResponseDelaysMillis)).isLessThan(300);
+    assertPrompt(firstResponseDelaysMillis);
     assertThat(computeStartedShare()).isGreaterThan(0.5);
   }
 
   /**
-   * Reading each request once leaves the thread time for 57% of its capacity. Retries that wait for
-   * a second are noticed only when that second's refusals return, which takes 430 ms to read.
-   */
-  @ParameterizedTest
-  @CsvSource({"1, 300, 0.5", "1000, 600, 0.4"})
-  void readsPromptlyIfRefusedRequestsReturn(int delayMillis, int maxMillis, double minShare) {
-    durationMillis = 8_000;
-    runSurge(delayMillis, SURGE_PER_MILLI);
-    assertThat(computeP99Millis(socketDelaysMillis)).isLessThan(maxMillis);
-    assertThat(computeP99Millis(firstResponseDelaysMillis)).isLessThan(maxMillis);
-    assertThat(urgentRefusalCount).isZero();
-    assertThat(computeStartedShare()).isGreaterThan(minShare);
-  }
-
-  /**
-   * Expects the known issue retries-keep-requests-in-sockets: the delayed refusals time out, and
-   * the thread cannot even read all attempts. The delay should be under 300 ms.
+   * Expects the known issue retries-keep-requests-in-sockets. Reading each request once leaves the
+   * thread time for only 57% of its capacity, and the node prefers finding the urgent ones.
    */
   @ParameterizedTest
   @ValueSource(ints = {1, 1_000})
-  void keepsThroughputButNotPromptnessIfRefusedRequestsReturnForLong(int delayMillis) {
+  void losesThroughputIfRefusedRequestsReturn(int delayMillis) {
+    runSurge(delayMillis, SURGE_PER_MILLI);
+    expectFailure(this::assertFullThroughput);
+    assertThat(computeStartedShare()).isGreaterThan(0.45);
+  }
+
+  /**
+   * Expects the same issue. Refusals wait for at most 8 s, and then the thread cannot read all
+   * attempts. Retries that wait for a second are noticed only when that second's refusals return.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "1, 10000, 700",
+    "1000, 8000, 600",
+    "1000, 10000, 600",
+    "1, 60000, 30000",
+    "1000, 60000, 30000"
+  })
+  void leavesRequestsInSocketsIfRefusedRequestsReturn(
+      int delayMillis, int surgeMillis, int maxUrgentMillis) {
+    durationMillis = surgeMillis;
+    runSurge(delayMillis, SURGE_PER_MILLI);
+    expectFailure(() -> assertPrompt(firstResponseDelaysMillis));
+    expectFailure(() -> assertPrompt(urgentResponseDelaysMillis));
+    assertThat(computeP99Millis(urgentResponseDelaysMillis)).isLessThan(maxUrgentMillis);
+    assertThat(urgentRefusalCount).isZero();
+  }
+
+  @Test
+  void respondsPromptlyToUrgentRequestsUntilDelayedRefusalsReturn() {
+    durationMillis = 8_000;
+    runSurge(1, SURGE_PER_MILLI);
+    assertPrompt(socketDelaysMillis);
+    assertPrompt(urgentResponseDelaysMillis);
+    assertThat(urgentRefusalCount).isZero();
+    assertThat(computeStartedShare()).isGreaterThan(0.5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 1_000})
+  void keepsThroughputIfRefusedRequestsReturnForLong(int delayMillis) {
     durationMillis = 60_000;
     runSurge(delayMillis, SURGE_PER_MILLI);
-    assertThat(computeStartedShare()).isGreaterThan(0.8);
-    assertThat(computeP99Millis(socketDelaysMillis)).isGreaterThan(2_000);
+    assertFullThroughput();
   }
 
   @Test
@@ -134,6 +161,18 @@ final class SaturatedApiTest {
     }
   }
 
+  private static void assertPrompt(List<Integer> delaysMillis) {
+    assertThat(computeP99Millis(delaysMillis)).isLessThan(300);
+  }
+
+  private void assertFullThroughput() {
+    assertThat(computeStartedShare()).isGreaterThan(0.8);
+  }
+
+  private static void expectFailure(ThrowingCallable assertion) {
+    assertThatThrownBy(assertion).isInstanceOf(AssertionError.class);
+  }
+
   private static int computeP99Millis(List<Integer> delaysMillis) {
     delaysMillis.sort(null);
     return delaysMillis.get(delaysMillis.size() * 99 / 100);
@@ -177,8 +216,11 @@ final class SaturatedApiTest {
     }
 
     private void recordResponse() {
-      if (isFirst && sendMillis >= START_MILLIS && (isUrgent || retryDelayMillis == NO_RETRY)) {
+      if (isFirst && sendMillis >= START_MILLIS) {
         firstResponseDelaysMillis.add(nowMillis - sendMillis);
+        if (isUrgent) {
+          urgentResponseDelaysMillis.add(nowMillis - sendMillis);
+        }
       }
     }
   }

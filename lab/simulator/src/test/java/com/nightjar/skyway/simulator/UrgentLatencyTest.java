@@ -60,10 +60,11 @@ final class UrgentLatencyTest {
     }
     load.script.loop.runFor(2 * SECOND_MICROS);
 
-    assertThat(exchanges).allSatisfy(exchange -> {
-      assertThat(exchange.result).isNotNull();
-      assertThat(getLatencyMicros(exchange)).isLessThan(TARGET_MICROS);
-    });
+    assertThat(exchanges)
+        .allSatisfy(exchange -> {
+          assertThat(exchange.result).isNotNull();
+          assertThat(getLatencyMicros(exchange)).isLessThan(TARGET_MICROS);
+        });
     finishSimulation();
   }
 

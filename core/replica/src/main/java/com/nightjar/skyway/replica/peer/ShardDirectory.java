@@ -165,7 +165,9 @@ public final class ShardDirectory {
   /** Like {@link #chooseNode(int)}, but avoids a node that lags behind its majority. */
   public int chooseCurrentNode(int shard) {
     return shard != config.getShard() && isLagging(getLocalNode(shard))
-        ? findFailoverNode(shard).or(() -> findReportingNode(shard)).orElseGet(() -> chooseNode(shard))
+        ? findFailoverNode(shard)
+            .or(() -> findReportingNode(shard))
+            .orElseGet(() -> chooseNode(shard))
         : chooseNode(shard);
   }
 
@@ -190,8 +192,8 @@ public final class ShardDirectory {
   }
 
   /**
-   * Like {@link #chooseCurrentNode}, but prefers a node to which a slow one hands off, unless it has
-   * a similar backlog. The slow node still pushes its votes, so the earlier of the two counts.
+   * Like {@link #chooseCurrentNode}, but prefers a node to which a slow one hands off, unless it
+   * has a similar backlog. The slow node still pushes its votes, so the earlier of the two counts.
    */
   public int chooseVotingNode(int shard) {
     if (shard != config.getShard() && !isLagging(getLocalNode(shard))) {
@@ -420,7 +422,8 @@ public final class ShardDirectory {
   /** Returns whether the two nearest nodes of {@code shard} have failed, and none has answered. */
   private boolean hasFailoverFailed(int shard) {
     for (int index = 0; index < regionsByDistance.size(); index++) {
-      Peer peer = peersByNode.get(config.topology().getNodeIndex(shard, regionsByDistance.get(index)));
+      Peer peer =
+          peersByNode.get(config.topology().getNodeIndex(shard, regionsByDistance.get(index)));
       if (index < 2 ? peer == null || peer.isUsable() : peer != null && peer.isConfirmed()) {
         return false;
       }
@@ -429,7 +432,8 @@ public final class ShardDirectory {
   }
 
   private boolean hasBacklog(int node) {
-    return findRecentGrant(node) instanceof Grant grant && (grant.isCongested() || grant.isLagging());
+    return findRecentGrant(node) instanceof Grant grant
+        && (grant.isCongested() || grant.isLagging());
   }
 
   /**

@@ -818,7 +818,7 @@ components:
     Time: {type: string, format: date-time}
     Ids: {type: array, items: {type: string}}
     Cells:
-      description: H3 cells of the airspace's resolution, in hexadecimal. In plans and areas, a coarser cell stands for all its children; answers use that above 10,000 cells.
+      description: H3 cells of the airspace's resolution, in hexadecimal. In plans and areas, a coarser cell stands for all its children; answers use that above 10,000 cells, and in the constraints of a plan that would list over 50,000.
       type: array
       items: {type: string, pattern: "^[0-9a-fA-F]{15,16}$"}
     Layers: {type: array, minItems: 1, items: {type: integer, minimum: 0}}

@@ -17,11 +17,15 @@ import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.AirspaceConfig;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Cells;
+import com.nightjar.skyway.model.CompactCells;
+import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanParts;
 import com.nightjar.skyway.model.PlanSize;
+import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.model.Zones;
 import com.nightjar.skyway.server.grpc.PlanEncoder;
@@ -32,6 +36,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -85,6 +90,34 @@ class LargePlanClusterTest {
         "{'type':'Polygon','coordinates':[[[-100,31],[-99.9,31],[-99.9,31.085],[-100,31.085],[-100,31]]]}",
         START,
         START.plusSeconds(14_400));
+  }
+
+  @Test
+  void sendsAndReturnsPlansOfManySmallSetsWithinRequestLimit() throws Exception {
+    CellSet cells = CompactCells.expandCells(CellSet.of(Cells.H3.latLngToCell(45, -100, 5)), 9);
+    long startSeconds = START.getEpochSecond() / 60 * 60;
+    List<Window> windows =
+        LongStream.range(0, 30)
+            .mapToObj(index ->
+                Window.ofSeconds(startSeconds + 600 * index, startSeconds + 600 * index + 10))
+            .toList();
+    List<Reservation> route =
+        windows.stream().map(window -> new Reservation(cells, 1, window)).toList();
+    List<Constraint> freezes =
+        windows.stream().<Constraint>map(window -> new Constraint.Freeze(window, cells)).toList();
+    Plan flight = new Plan("authority", "passes", 1, 0, false, route, List.of(), List.of());
+    Plan closure = Plan.ofConstraints("authority", "daily", freezes);
+
+    SubmitAnswer verdict = client.submitPlan(flight);
+    assertThat(client.submitFlight(flight, Duration.ZERO).verdict().id()).isEqualTo(verdict.id());
+    PlanId closureId = client.submitPlan(closure).id();
+
+    assertThat(client.readPlan(verdict.id()).plan().reservations())
+        .containsExactlyInAnyOrderElementsOf(route);
+    assertThat(client.readPlan(closureId).plan().constraints())
+        .containsExactlyInAnyOrderElementsOf(freezes);
+    assertThat(client.readJson("/v1/plans/" + closureId, JsonNode.class).get("plan").toString())
+        .hasSizeLessThan(PlanValidator.MAX_REQUEST_BYTES);
   }
 
   @Test

@@ -9,16 +9,44 @@ public final class CompactCells {
   /** Requests and answers list a set of up to this many cells one by one. */
   public static final int MAX_PLAIN_CELL_COUNT = 10_000;
 
+  /** At 18 bytes of JSON for each, this leaves space in a request for the other fields. */
+  public static final int MAX_LISTED_CELL_COUNT = 50_000;
+
   private static final int CHILD_COUNT = 7;
 
   private CompactCells() {}
 
   /**
+   * Returns whether the sets of {@code plan} fit a request only if the small ones have parents too.
+   */
+  public static boolean needsParents(Plan plan) {
+    long listedCount = countReservedCells(plan.reservations());
+    for (Constraint constraint : plan.constraints()) {
+      if (constraint instanceof Constraint.CellConstraint area) {
+        int cellCount = area.cells().size();
+        listedCount +=
+            cellCount <= MAX_PLAIN_CELL_COUNT ? cellCount : compactCells(area.cells()).length;
+      }
+    }
+    return listedCount > MAX_LISTED_CELL_COUNT;
+  }
+
+  /** Is {@link #needsParents(Plan)} for a route alone. */
+  public static boolean needsParents(List<Reservation> route) {
+    return countReservedCells(route) > MAX_LISTED_CELL_COUNT;
+  }
+
+  /** Returns the form in which {@code cells} are written alone. */
+  public static long[] compactCells(CellSet cells) {
+    return compactCells(cells, /* needsParents= */ false);
+  }
+
+  /**
    * Returns the form in which {@code cells} are written. Its first cell is never a parent, so a
    * reader needs no airspace to know the resolution.
    */
-  public static long[] compactCells(CellSet cells) {
-    if (cells.size() <= MAX_PLAIN_CELL_COUNT) {
+  public static long[] compactCells(CellSet cells, boolean needsParents) {
+    if (!needsParents && cells.size() <= MAX_PLAIN_CELL_COUNT) {
       return cells.stream().toArray();
     }
     LongArrayList stack = new LongArrayList();
@@ -74,6 +102,14 @@ public final class CompactCells {
       addChildren(cell, resolution, expanded);
     }
     return CellSet.of(expanded.toLongArray()).packCells();
+  }
+
+  private static long countReservedCells(List<Reservation> route) {
+    long cellCount = 0;
+    for (Reservation reservation : route) {
+      cellCount += reservation.cells().size();
+    }
+    return cellCount;
   }
 
   private static long getAncestor(long cell, int depth) {

@@ -40,7 +40,7 @@ public record AreaRequest(CellSet cells, Window window) {
 
   public void writeArea(JsonGenerator generator, TimeFormat timeFormat) throws IOException {
     generator.writeStartObject();
-    JsonOutput.writeCellsField(generator, cells);
+    JsonOutput.writeCellsField(generator, cells, /* needsParents= */ false);
     timeFormat.writeWindowFields(generator, window);
     generator.writeEndObject();
   }

@@ -50,10 +50,11 @@ public final class JsonOutput {
     }
   }
 
-  /** Writes the field {@code cells} of a plan or an area, with H3 parents if the set is large. */
-  public static void writeCellsField(JsonGenerator generator, CellSet cells) throws IOException {
+  /** Writes the field {@code cells} of a plan or an area, as {@link CompactCells} lists them. */
+  public static void writeCellsField(JsonGenerator generator, CellSet cells, boolean needsParents)
+      throws IOException {
     generator.writeFieldName("cells");
-    writeCellArray(generator, CompactCells.compactCells(cells));
+    writeCellArray(generator, CompactCells.compactCells(cells, needsParents));
   }
 
   /** Writes every cell, as the configuration lists them. */

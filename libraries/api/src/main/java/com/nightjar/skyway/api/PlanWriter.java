@@ -1,10 +1,12 @@
 package com.nightjar.skyway.api;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.util.RawValue;
 import com.nightjar.skyway.model.Aircraft;
 import com.nightjar.skyway.model.AmendRequest;
 import com.nightjar.skyway.model.Amendment;
 import com.nightjar.skyway.model.Cells;
+import com.nightjar.skyway.model.CompactCells;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.FreezeExit;
 import com.nightjar.skyway.model.Noise;
@@ -16,6 +18,7 @@ import com.nightjar.skyway.model.RuleVersion;
 import com.nightjar.skyway.model.WeeklySchedule;
 import com.nightjar.skyway.model.Window;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,10 +26,24 @@ import org.jspecify.annotations.Nullable;
  * Writes plans as JSON, leaving out fields that have their default. It is thread-safe.
  *
  * @param grid the value of the field {@code airspace}, or null to leave it out
+ * @param isForNode whether the reader knows the airspace's resolution, which H3 parents in
+ *     reservations need
  */
-public record PlanWriter(TimeFormat timeFormat, @Nullable AirspaceGrid grid) {
+public record PlanWriter(TimeFormat timeFormat, @Nullable AirspaceGrid grid, boolean isForNode) {
   /** The API's format, without the field {@code airspace}. */
   public static final PlanWriter DEFAULT = new PlanWriter(TimeFormat.RFC_3339, null);
+
+  /** The format of a request's body. */
+  public static final PlanWriter REQUEST = new PlanWriter(TimeFormat.RFC_3339, null, true);
+
+  public PlanWriter(TimeFormat timeFormat, @Nullable AirspaceGrid grid) {
+    this(timeFormat, grid, false);
+  }
+
+  /** Returns a value that {@link ResponseJson#formatResponse} writes as this writer does. */
+  public Object createJsonValue(Plan plan) {
+    return new RawValue(new String(formatPlan(plan), StandardCharsets.UTF_8));
+  }
 
   /** Returns the plan as one line of UTF-8. */
   public byte[] formatPlan(Plan plan) {
@@ -44,7 +61,11 @@ public record PlanWriter(TimeFormat timeFormat, @Nullable AirspaceGrid grid) {
         case AmendRequest.Release release ->
             generator.writeStringField("release_after", Rfc3339.formatTime(release.after()));
         case AmendRequest.Diversion diversion -> {
-          writeReservationsField(generator, "reservations", diversion.reservations());
+          writeReservationsField(
+              generator,
+              "reservations",
+              diversion.reservations(),
+              CompactCells.needsParents(diversion.reservations()));
           generator.writeBooleanField("starts_in_air", diversion.startsInAir());
         }
       }
@@ -77,11 +98,12 @@ public record PlanWriter(TimeFormat timeFormat, @Nullable AirspaceGrid grid) {
       grid.writeFields(generator);
       generator.writeEndObject();
     }
-    writeReservationsField(generator, "reservations", plan.reservations());
+    boolean needsParents = CompactCells.needsParents(plan);
+    writeReservationsField(generator, "reservations", plan.reservations(), needsParents);
     if (!plan.constraints().isEmpty()) {
       generator.writeArrayFieldStart("constraints");
       for (Constraint constraint : plan.constraints()) {
-        writeConstraint(generator, constraint);
+        writeConstraint(generator, constraint, needsParents);
       }
       generator.writeEndArray();
     }
@@ -183,36 +205,39 @@ public record PlanWriter(TimeFormat timeFormat, @Nullable AirspaceGrid grid) {
     if (amendment.startsInAir()) {
       generator.writeBooleanField("starts_in_air", true);
     }
-    writeReservationsField(generator, "passed_route", amendment.passedRoute());
+    writeReservationsField(
+        generator, "passed_route", amendment.passedRoute(), /* needsParents= */ false);
     generator.writeEndObject();
   }
 
   /** Writes nothing if {@code reservations} is empty. */
   private void writeReservationsField(
-      JsonGenerator generator, String name, List<Reservation> reservations) throws IOException {
+      JsonGenerator generator, String name, List<Reservation> reservations, boolean needsParents)
+      throws IOException {
     if (!reservations.isEmpty()) {
       generator.writeArrayFieldStart(name);
       for (Reservation reservation : reservations) {
-        writeReservation(generator, reservation);
+        writeReservation(generator, reservation, needsParents && isForNode);
       }
       generator.writeEndArray();
     }
   }
 
-  private void writeReservation(JsonGenerator generator, Reservation reservation)
-      throws IOException {
+  private void writeReservation(
+      JsonGenerator generator, Reservation reservation, boolean needsParents) throws IOException {
     generator.writeStartObject();
-    JsonOutput.writeCellsField(generator, reservation.cells());
+    JsonOutput.writeCellsField(generator, reservation.cells(), needsParents);
     writeLayersField(generator, reservation.layerMask());
     timeFormat.writeWindowFields(generator, reservation.window());
     generator.writeEndObject();
   }
 
-  private void writeConstraint(JsonGenerator generator, Constraint constraint) throws IOException {
+  private void writeConstraint(JsonGenerator generator, Constraint constraint, boolean needsParents)
+      throws IOException {
     generator.writeStartObject();
     generator.writeStringField("type", ConstraintType.of(constraint).getApiName());
     if (constraint instanceof Constraint.CellConstraint cellConstraint) {
-      JsonOutput.writeCellsField(generator, cellConstraint.cells());
+      JsonOutput.writeCellsField(generator, cellConstraint.cells(), needsParents);
     }
     switch (constraint) {
       case Constraint.CapacityCap cap -> {

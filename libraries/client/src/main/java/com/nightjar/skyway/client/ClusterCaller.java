@@ -146,7 +146,7 @@ final class ClusterCaller {
     return sendRead(
         findHomeDestination(computePlanId(plan)),
         target,
-        PlanWriter.DEFAULT.formatPlan(plan),
+        PlanWriter.REQUEST.formatPlan(plan),
         type);
   }
 

@@ -137,7 +137,11 @@ final class PlanSubmitter implements AutoCloseable {
 
   private static byte[] formatBatch(List<Plan> flights) {
     return ResponseJson.formatResponse(
-        Map.of("flights", flights.stream().map(flight -> Map.of("plan", flight)).toList()));
+        Map.of(
+            "flights",
+            flights.stream()
+                .map(flight -> Map.of("plan", PlanWriter.REQUEST.createJsonValue(flight)))
+                .toList()));
   }
 
   private List<CompletableFuture<FlightAnswer>> sendBatch(
@@ -209,7 +213,7 @@ final class PlanSubmitter implements AutoCloseable {
         caller.sendWrite(
             route,
             ApiRequest.createTarget("/v1/flights", "max_delay_seconds", maxDelay.toSeconds()),
-            ResponseJson.formatResponse(Map.of("plan", flight)),
+            ResponseJson.formatResponse(Map.of("plan", PlanWriter.REQUEST.createJsonValue(flight))),
             write,
             FlightAnswer.class,
             deadlineNanos));
@@ -230,7 +234,7 @@ final class PlanSubmitter implements AutoCloseable {
           sendSubmission(
               route,
               "/v1/plans/" + id + "/amend",
-              PlanWriter.DEFAULT.formatAmendRequest(request),
+              PlanWriter.REQUEST.formatAmendRequest(request),
               deadlineNanos);
       if (answer.replacedBy() instanceof PlanId replacedBy) {
         throw new InactivePlanException(answer.id(), replacedBy, answer.current(), answer);
@@ -246,7 +250,7 @@ final class PlanSubmitter implements AutoCloseable {
           caller.sendWrite(
               route,
               ApiRequest.createTarget("/v1/closures", "as_of", asOf),
-              PlanWriter.DEFAULT.formatPlan(closure),
+              PlanWriter.REQUEST.formatPlan(closure),
               new WriteState(/* isPossiblySaved= */ false),
               PlanAnswer.class,
               deadlineNanos);
@@ -285,7 +289,7 @@ final class PlanSubmitter implements AutoCloseable {
   private SubmitAnswer sendPlan(Plan plan, WriteRoute route, Permit permit, long deadlineNanos) {
     try (permit) {
       SubmitAnswer answer =
-          sendSubmission(route, "/v1/plans", PlanWriter.DEFAULT.formatPlan(plan), deadlineNanos);
+          sendSubmission(route, "/v1/plans", PlanWriter.REQUEST.formatPlan(plan), deadlineNanos);
       requireUnreplaced(plan, answer);
       return answer;
     }

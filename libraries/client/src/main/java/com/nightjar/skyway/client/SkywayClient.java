@@ -14,6 +14,7 @@ import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.ListingAnswer;
 import com.nightjar.skyway.api.OccupancyAnswer;
 import com.nightjar.skyway.api.PlanAnswer;
+import com.nightjar.skyway.api.PlanWriter;
 import com.nightjar.skyway.api.RecoveryAnswer;
 import com.nightjar.skyway.api.RecoveryStatement;
 import com.nightjar.skyway.api.ResponseJson;
@@ -293,7 +294,7 @@ public final class SkywayClient implements AutoCloseable {
         ResponseJson.formatResponse(
             revision == null
                 ? Map.of("action", "dismiss")
-                : Map.of("action", "revise", "plan", revision));
+                : Map.of("action", "revise", "plan", PlanWriter.REQUEST.createJsonValue(revision)));
     ReviewAnswer answer =
         caller.sendWrite(
             caller.findReplacementRoute(id),

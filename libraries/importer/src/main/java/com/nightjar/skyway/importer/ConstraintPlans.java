@@ -17,15 +17,12 @@ import java.util.stream.Stream;
 public final class ConstraintPlans {
   private static final int MAX_PART_COUNT = 1000;
 
-  /** At 18 bytes of JSON for each, this leaves space in a request for the other fields. */
-  private static final int MAX_LISTED_CELL_COUNT = 50_000;
-
   private ConstraintPlans() {}
 
   /** Divides {@code cells} into parts that one plan can constrain each. */
   static List<CellSet> splitArea(CellSet cells) {
     if (PlanSize.countTiles(cells) <= PlanSize.MAX_INDEX_ENTRY_COUNT
-        && CompactCells.compactCells(cells).length <= MAX_LISTED_CELL_COUNT) {
+        && CompactCells.compactCells(cells).length <= CompactCells.MAX_LISTED_CELL_COUNT) {
       return List.of(cells);
     }
     int middleIndex = cells.findTileEnd(cells.size() / 2);
@@ -46,7 +43,7 @@ public final class ConstraintPlans {
       if (parts.isEmpty()
           || parts.getLast().size() == PlanValidator.MAX_CONSTRAINT_COUNT
           || tileCount + newTileCount > PlanSize.MAX_INDEX_ENTRY_COUNT
-          || listedCount + newListedCount > MAX_LISTED_CELL_COUNT) {
+          || listedCount + newListedCount > CompactCells.MAX_LISTED_CELL_COUNT) {
         parts.add(new ArrayList<>());
         tileCount = 0;
         listedCount = 0;

@@ -38,7 +38,9 @@ public final class PlanEncoder {
     plan.reservations()
         .forEach(reservation -> builder.addReservations(encodeReservation(reservation)));
     encodeOptions(plan.options(), builder);
-    plan.constraints().forEach(constraint -> builder.addConstraints(encodeConstraint(constraint)));
+    boolean needsParents = CompactCells.needsParents(plan);
+    plan.constraints()
+        .forEach(constraint -> builder.addConstraints(encodeConstraint(constraint, needsParents)));
     return builder.addAllReplaces(formatIds(plan.replaces())).build();
   }
 
@@ -96,7 +98,7 @@ public final class PlanEncoder {
 
   private static SkywayProto.Reservation.Builder encodeReservation(Reservation reservation) {
     return SkywayProto.Reservation.newBuilder()
-        .addAllCells(formatCells(reservation.cells()))
+        .addAllCells(formatCells(reservation.cells(), /* needsParents= */ false))
         .addAllLayers(listLayers(reservation.layerMask()))
         .setWindow(encodeWindow(reservation.window()));
   }
@@ -147,24 +149,25 @@ public final class PlanEncoder {
     return builder;
   }
 
-  private static SkywayProto.Constraint.Builder encodeConstraint(Constraint constraint) {
+  private static SkywayProto.Constraint.Builder encodeConstraint(
+      Constraint constraint, boolean needsParents) {
     SkywayProto.Constraint.Builder builder = encodeTerms(constraint.terms());
     return switch (constraint) {
       case Constraint.CapacityCap cap ->
           builder.setCapacityCap(
               SkywayProto.Constraint.CapacityCap.newBuilder()
-                  .addAllCells(formatCells(cap.cells()))
+                  .addAllCells(formatCells(cap.cells(), needsParents))
                   .addAllLayers(listLayers(cap.layerMask()))
                   .setLimit(cap.limit()));
       case Constraint.NoiseCap cap ->
           builder.setNoiseCap(
               SkywayProto.Constraint.NoiseCap.newBuilder()
-                  .addAllCells(formatCells(cap.cells()))
+                  .addAllCells(formatCells(cap.cells(), needsParents))
                   .setLimitDb(cap.limitDb()));
       case Constraint.Freeze freeze ->
           builder.setFreeze(
               SkywayProto.Constraint.Freeze.newBuilder()
-                  .addAllCells(formatCells(freeze.cells()))
+                  .addAllCells(formatCells(freeze.cells(), needsParents))
                   .addAllExemptOperators(freeze.permits().exemptOperators())
                   .setBindsEmergencies(freeze.permits().bindsEmergencies())
                   .addAllLayers(
@@ -183,8 +186,10 @@ public final class PlanEncoder {
     };
   }
 
-  private static List<String> formatCells(CellSet cells) {
-    return LongStream.of(CompactCells.compactCells(cells)).mapToObj(Cells::formatCell).toList();
+  private static List<String> formatCells(CellSet cells, boolean needsParents) {
+    return LongStream.of(CompactCells.compactCells(cells, needsParents))
+        .mapToObj(Cells::formatCell)
+        .toList();
   }
 
   private static List<Integer> listLayers(long layerMask) {

@@ -1,6 +1,6 @@
 # One shard's outage stops work in the others
 
-Reports: rules 10, rules 11, history 11, history 18, clients 16, clients 19, record 10, known 5
+Reports: rules 10, rules 11, history 11, history 18, clients 16, clients 19, record 10, known 5, v7 core 1
 Status: partly fixed
 
 Independent testers (models), areas clients, history, record and rules, found this.
@@ -55,3 +55,6 @@ A listing of only the successor's own zones was considered for that last second,
 because a successor has no way to inherit a deferred attempt, and under load such a plan is nearly always in flight.
 
 A [provisional suspension](online-addresses.md) now works during the outage. Only the handover remains open, and `test_healthy_shard_decides_when_the_other_fails_in_the_second_after_a_handover` expects it.
+
+An independent tester (a model) of 0.5.0 reached that wait without a fault. Twelve corridor constraints over 4,000 slots, stamped in the 1 to 2 s before the predecessor's end, took 10 to 25 s to evaluate, and every other plan got 503 meanwhile. The same plan 2 s earlier only postpones the change.
+The cause is the same: a successor cannot inherit an undecided attempt. Refusing corridor constraints during a handover was rejected, because corridor closures are urgent and flights can be as costly. No fix was built.

@@ -187,3 +187,22 @@ def test_backup_of_4000_plans_of_10000_cells_ends_within_its_default_timeout():
             list(executor.map(submit_survey, range(4000)))
         result = cluster.run_command("backup", "--output=backup", check=False)
         assert result.exit_code == 0, result
+
+
+def test_restored_cluster_starts_although_one_store_is_damaged():
+    with Cluster() as cluster:
+        start = get_slot_start(3600)
+        flights = [create_flight(f"order-{index}", start + 600 * index) for index in range(20)]
+        plan_ids = [cluster.submit_plan(flight)["id"] for flight in flights]
+        create_backup(cluster)
+        cluster.kill_nodes(*cluster.names)
+        restore_backup(cluster)
+        name = cluster.names[-1]
+        for table in cluster.get_data_directory(name).glob("state/store*/index/*.sst"):
+            table.write_bytes(bytes(byte ^ 1 for byte in table.read_bytes()))
+
+        cluster.launch_nodes(*cluster.names)
+
+        assert cluster.poll_until_healthy(*cluster.names, timeout_seconds=60), cluster.read_health()
+        assert list(cluster.get_data_directory(name).glob("corrupt-*"))
+        assert {cluster.read_plan(plan_id, node=name)["status"] for plan_id in plan_ids} == {"admitted"}

@@ -166,12 +166,13 @@ public final class DataDirectory implements Closeable {
     return root.resolve(prefix + number);
   }
 
-  /** Returns whether a result of {@link #moveDataAside} is still here. */
-  public boolean hasDataSetAside() throws IOException {
-    try (DirectoryStream<Path> directories =
-        Files.newDirectoryStream(root, SET_ASIDE_PREFIX + "*")) {
-      return directories.iterator().hasNext();
-    }
+  /**
+   * Returns whether a result of {@link #moveDataAside} with a log is still here. A store alone may
+   * be that of a restore, whose group has never run.
+   */
+  public boolean hasLogSetAside() throws IOException {
+    return Directories.listDirectories(root, SET_ASIDE_PREFIX + "*").stream()
+        .anyMatch(state -> Files.exists(state.resolve(getLogDirectory().getFileName())));
   }
 
   /** Records, outside the state directory, that the log has a durable record. */

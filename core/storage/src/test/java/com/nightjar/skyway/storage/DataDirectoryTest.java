@@ -98,7 +98,9 @@ class DataDirectoryTest {
       }
       assertThat(directory.getLogDirectory().resolve("content")).hasContent("record");
       assertThat(root.resolve("before-archive-1/store")).isDirectory();
-      assertThat(directory.hasDataSetAside()).isFalse();
+      assertThat(directory.hasLogSetAside()).isFalse();
+      directory.moveDataAside();
+      assertThat(directory.hasLogSetAside()).isTrue();
     }
   }
 

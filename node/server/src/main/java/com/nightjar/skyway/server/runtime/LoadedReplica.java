@@ -177,7 +177,7 @@ record LoadedReplica(
 
       loads.forEach(LoadedReplica::requireSuccess);
       if (directory.detectLostLog(isLogEmpty.get())
-          || directory.hasDataSetAside()
+          || directory.hasLogSetAside()
           || requiresLog(stores.values(), config, directory)) {
         sequencer.markDataLost();
       }

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs the steps of a node's tasks on as few threads as their load needs. A thread runs every task
@@ -81,6 +82,16 @@ public final class StepScheduler {
 
     StepScheduler getScheduler() {
       return StepScheduler.this;
+    }
+
+    /**
+     * The thread belongs to no task, so an interrupt would close the file of whichever runs next.
+     * See journal/bug-interrupt-ends-node.md.
+     */
+    @Override
+    public void interrupt() {
+      LoggerFactory.getLogger(StepScheduler.class)
+          .warn("ignoring an interrupt of {}", getName(), new InterruptedException());
     }
   }
 

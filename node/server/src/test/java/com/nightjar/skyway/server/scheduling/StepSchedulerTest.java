@@ -1,8 +1,14 @@
 package com.nightjar.skyway.server.scheduling;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.nightjar.skyway.server.scheduling.StepTask.Priority;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -16,6 +22,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 final class StepSchedulerTest {
@@ -91,6 +98,24 @@ final class StepSchedulerTest {
     longStepEnd.complete(true);
     scheduler.stopThreads();
     assertThat(failures).isEmpty();
+  }
+
+  @Test
+  void interruptOfItsThreadClosesNoFileOfStep(@TempDir Path directory) throws IOException {
+    QueueTask task = new QueueTask(Priority.NORMAL, HOUR_NANOS, HOUR_NANOS);
+    try (FileChannel channel =
+        FileChannel.open(
+            directory.resolve("record"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      task.submitAction(
+              () -> {
+                Thread.currentThread().interrupt();
+                assertThatCode(() -> channel.write(ByteBuffer.allocate(1)))
+                    .doesNotThrowAnyException();
+              })
+          .join();
+
+      assertThat(channel.size()).isEqualTo(1);
+    }
   }
 
   @Test

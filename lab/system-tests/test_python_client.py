@@ -10,6 +10,7 @@ import threading
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
@@ -323,3 +324,30 @@ def test_sync_keeps_its_as_of_in_a_resend_and_omits_it_for_a_node_that_refuses_i
         client.sync_zones({"operator": "city", "source": "national", "zones": {}})
 
     assert [request.get("as_of") for request in requests] == ["2027-01-06T18:00:00+00:00"] * 2 + [None]
+
+
+def test_five_silent_nodes_leave_time_for_the_sixth(skyway):
+    end_of_test = threading.Event()
+
+    def answer_late(*_):
+        end_of_test.wait()
+        return 503, create_error("unavailable")
+
+    with ExitStack() as stack:
+        endpoints = [stack.enter_context(run_scripted_node(answer_late)) for _ in range(5)]
+        endpoints.append(stack.enter_context(run_scripted_node(lambda *_: (200, {"status": "admitted"}))))
+        stack.callback(end_of_test.set)
+        with skyway.SkywayClient(endpoints, attempt_timeout_seconds=1, timeout_seconds=20) as client:
+            assert client.read_plan("id")["status"] == "admitted"
+
+
+def test_request_that_is_slow_on_every_node_gets_a_longer_timeout(skyway):
+    def answer_slowly(path, *_):
+        time.sleep(0 if path == "/v1/health" else 1.5)
+        return 200, {"status": "admitted"}
+
+    with (
+        run_scripted_node(answer_slowly) as endpoint,
+        skyway.SkywayClient([endpoint], attempt_timeout_seconds=1, timeout_seconds=20) as client,
+    ):
+        assert client.read_plan("id")["status"] == "admitted"

@@ -18,6 +18,7 @@ from .transport import Transport
 
 RETRY_DELAY_SECONDS = 0.25
 CONNECT_TIMEOUT_SECONDS = 2
+HEALTH_TIMEOUT_SECONDS = 0.8
 MIN_TIMEOUT_SECONDS = 0.001
 # For this long after its failure, an endpoint is tried after all others.
 FAILURE_PENALTY_SECONDS = 10
@@ -108,8 +109,9 @@ class RequestSender:
             except httpx.RequestError as error:
                 failure = SkywayError("unavailable", f"{endpoint}: {error!r}")
                 request.may_be_saved |= request.is_write and is_sent and not isinstance(error, UNSENT_ERRORS)
-                # The request may need longer on every node.
-                attempt_timeout_seconds *= 2 if isinstance(error, httpx.ReadTimeout) else 1
+                # If the node runs, the request may need longer on every node.
+                if isinstance(error, httpx.ReadTimeout) and self._is_healthy(endpoint, deadline):
+                    attempt_timeout_seconds *= 2
             else:
                 if reply.response.is_success and (request.is_stream or isinstance(reply.answer, dict)):
                     return reply
@@ -137,6 +139,13 @@ class RequestSender:
     def _list_endpoints(self) -> list[str]:
         now = time.monotonic()
         return sorted(self._penalty_ends, key=lambda endpoint: max(now, self._penalty_ends[endpoint]))
+
+    def _is_healthy(self, endpoint: str, deadline: float) -> bool:
+        try:
+            reply = self._send_attempt(endpoint, Request("/v1/health"), "", HEALTH_TIMEOUT_SECONDS, deadline)
+        except httpx.RequestError:
+            return False
+        return reply.response.is_success
 
     def _sample_service_time(self, endpoint: str, timeout_seconds: float, deadline: float) -> None:
         """A node that does not vote has only its own clock. A gateway may refuse or drop this request alone."""

@@ -162,6 +162,10 @@ final class GroupReplicator implements Replicator {
     } else {
       recovery.startIncarnation();
     }
+    if (replay.lacksCheckpoint()) {
+      // It lets a later replay accept the witness mark of this recovery.
+      writer.writeCheckpoint();
+    }
     resumption.updateRecord();
     synchronizer.steerClocks();
     publishChanges();

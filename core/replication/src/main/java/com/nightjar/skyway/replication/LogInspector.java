@@ -5,19 +5,20 @@ import java.nio.ByteBuffer;
 /** Finds the position through which a plan store must reach to replace a stopped member's log. */
 public final class LogInspector {
   private final FieldCodec fields;
+  private final StoppedLog log;
   private long requiredPosition;
-  private boolean isFirstVersion;
-  private boolean hasWitnessMark;
   private boolean hasPromise;
 
   public LogInspector(int memberCount) {
     this.fields = new FieldCodec(memberCount);
+    this.log = new StoppedLog(memberCount);
   }
 
   /** Takes the next record of the log, in {@link RecordFormat}. */
-  public void inspectRecord(ByteBuffer record) {
+  public void inspectRecord(long sequence, ByteBuffer record) {
+    log.replayRecord(sequence, record);
     ByteBuffer input = record.slice();
-    isFirstVersion = RecordFormat.readVersion(input) == RecordFormat.FIRST_VERSION;
+    RecordFormat.readVersion(input);
     while (input.hasRemaining()) {
       requiredPosition = Math.max(requiredPosition, readRequiredPosition(input));
     }
@@ -28,9 +29,9 @@ public final class LogInspector {
     return requiredPosition;
   }
 
-  /** Returns whether a recovery has ended with this log, so it is not that of an emptied disk. */
+  /** See {@link StoppedLog#isWitness}. */
   public boolean isWitness() {
-    return isFirstVersion ? hasPromise : hasWitnessMark;
+    return log.isWitness();
   }
 
   /** Returns whether the log shows that its group has run. */
@@ -47,7 +48,7 @@ public final class LogInspector {
         yield FieldCodec.readUnsigned(input, "originPosition");
       }
       case RecordFormat.WITNESS -> {
-        hasWitnessMark = input.get() != 0;
+        input.get();
         yield 0;
       }
       case RecordFormat.FORCED_RECOVERY -> RecordFormat.readLossBound(input);

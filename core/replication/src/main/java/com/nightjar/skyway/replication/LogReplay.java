@@ -7,7 +7,8 @@ import java.util.List;
 /**
  * Rebuilds the member's state from log records. The write-ahead log may have dropped any prefix
  * that a checkpoint allowed, so a stream's first segment can start anywhere. Its base is then
- * provisional until a later checkpoint describes the dropped entries.
+ * provisional until a later checkpoint describes the dropped entries. A log that has lost any other
+ * prefix lacks a checkpoint, or keeps a provisional base, and is then no witness.
  */
 final class LogReplay {
   private final MemberState member;
@@ -18,6 +19,9 @@ final class LogReplay {
 
   /** Whether the last record, and so every record, predates the witness mark. */
   private boolean isFirstVersion;
+
+  private long firstSequence = -1;
+  private boolean hasCheckpoint;
 
   LogReplay(MemberState member, List<StreamReplica> streams) {
     this.member = member;
@@ -30,6 +34,7 @@ final class LogReplay {
   void replayRecord(long sequence, ByteBuffer record) {
     ByteBuffer input = record.slice();
     member.durableSequence = sequence;
+    firstSequence = firstSequence < 0 ? sequence : firstSequence;
     try {
       isFirstVersion = RecordFormat.readVersion(input) == RecordFormat.FIRST_VERSION;
       while (input.hasRemaining()) {
@@ -42,17 +47,30 @@ final class LogReplay {
 
   /** Reports the logs to the listener. A log that lost its checkpoint counts as an empty one. */
   void finishReplay() {
-    if (isFirstVersion) {
-      member.isWitness = streams.stream().anyMatch(stream -> stream.getPromisedBallot() != 0);
-    }
+    member.isWitness = isWitness();
     for (StreamReplica stream : streams) {
       boolean isDamaged = isBaseProvisional[stream.stream];
       if (isDamaged) {
-        member.isWitness = false;
         resetLog(stream, LogBase.EMPTY, false);
       }
       stream.finishReplay(commitIndexes[stream.stream], isDamaged);
     }
+  }
+
+  /** Returns whether the replayed records hold the end of a recovery, and every later vote. */
+  boolean isWitness() {
+    boolean hasRecovered =
+        isFirstVersion
+            ? streams.stream().anyMatch(stream -> stream.getPromisedBallot() != 0)
+            : member.isWitness;
+    return hasRecovered
+        && !lacksCheckpoint()
+        && streams.stream().noneMatch(stream -> isBaseProvisional[stream.stream]);
+  }
+
+  /** Returns whether the log has lost a prefix, and has no checkpoint that could replace it. */
+  boolean lacksCheckpoint() {
+    return firstSequence > 1 && !hasCheckpoint;
   }
 
   private void replayOperation(long sequence, ByteBuffer input) {
@@ -105,6 +123,7 @@ final class LogReplay {
   }
 
   private void replayBase(StreamReplica stream, LogBase base) {
+    hasCheckpoint = true;
     if (base.index() >= stream.log.getBase().index()) {
       stream.log.setBase(base);
       isBaseProvisional[stream.stream] = false;

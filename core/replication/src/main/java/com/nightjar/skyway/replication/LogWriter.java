@@ -114,11 +114,13 @@ final class LogWriter {
       StreamLog log = stream.log;
       writePromise(stream);
       writeFences(stream);
-      writeBase(RecordFormat.BASE, stream);
       if (log.getLastIndex() > log.getBase().index()) {
         long sequence = log.getPackedEntries().getRecordSequence(log.getBase().index() + 1);
         firstSequence = Math.min(firstSequence, sequence);
+        // This empty segment shows a replay that the records of the retained entries are missing.
+        writeSegment(stream.createSegment(log.getLastIndex(), 0));
       }
+      writeBase(RecordFormat.BASE, stream);
     }
     openRecord.truncationSequence = firstSequence;
     appendOpenRecord();
@@ -205,8 +207,7 @@ final class LogWriter {
         appendOpenRecord();
       }
       Segment segment = stream.createSegment(index, MAX_SEGMENT_BYTES);
-      FieldCodec.writeSegment(
-          startOperation(RecordFormat.SEGMENT, segment.getByteCount()), segment);
+      writeSegment(segment);
       for (LogEntry entry : segment.entries()) {
         log.getPackedEntries().setRecordSequence(++index, lastSequence);
         isVoteAwaited |= entry.kind != EntryKind.HORIZON;
@@ -232,6 +233,10 @@ final class LogWriter {
 
   private void requireSync(long deadlineMicros) {
     syncDeadlineMicros = Math.min(syncDeadlineMicros, deadlineMicros);
+  }
+
+  private void writeSegment(Segment segment) {
+    FieldCodec.writeSegment(startOperation(RecordFormat.SEGMENT, segment.getByteCount()), segment);
   }
 
   private void writePromise(StreamReplica stream) {

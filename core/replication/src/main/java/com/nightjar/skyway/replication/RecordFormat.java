@@ -8,7 +8,8 @@ import java.nio.ByteBuffer;
  * <ul>
  *   <li>MEMBER: the member count, the incarnation vector and the origin position.
  *   <li>PROMISE: a stream and its promised ballot.
- *   <li>SEGMENT: entries that replace everything after the segment's previous index.
+ *   <li>SEGMENT: entries that replace everything after the segment's previous index. In a
+ *       checkpoint it has none, and states the stream's tail.
  *   <li>RESET: a stream and the base at which its log starts again.
  *   <li>BASE: a stream and the base through which its log has been dropped.
  *   <li>WITNESS: whether a recovery has ended with this log. Version 1 lacks this operation.

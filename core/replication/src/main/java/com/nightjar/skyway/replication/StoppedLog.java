@@ -62,7 +62,7 @@ public final class StoppedLog {
    * Returns whether a recovery has ended with this log, so that it holds every vote of its member.
    */
   public boolean isWitness() {
-    return member.isWitness;
+    return replay.isWitness();
   }
 
   /** Returns the number of forced recoveries, of releases up to 0.3.0, that the log continues. */

@@ -40,6 +40,13 @@ final class SimulatedDisk {
     return nextSequence++;
   }
 
+  /** An empty log starts at 1, as the real one does. */
+  void openLog() {
+    if (records.isEmpty()) {
+      nextSequence = 1;
+    }
+  }
+
   boolean hasUnsyncedRecords() {
     return !unsyncedRecords.isEmpty();
   }

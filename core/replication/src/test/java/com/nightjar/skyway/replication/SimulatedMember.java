@@ -73,6 +73,7 @@ final class SimulatedMember implements ReplicationEnvironment {
             group.flushIntervalMicros,
             new RecoveryConfig(originPosition, firstStartDeadlineMicros));
     replicator = Replicators.createReplicator(config, this, listener);
+    disk.openLog();
     for (SimulatedDisk.StoredRecord record : disk.records) {
       replicator.replayRecord(record.sequence(), ByteBuffer.wrap(record.bytes()));
     }

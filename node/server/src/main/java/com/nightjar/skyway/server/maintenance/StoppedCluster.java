@@ -266,7 +266,7 @@ public final class StoppedCluster implements History, Closeable {
     LogReader.replayLog(
         directory.getLogDirectory(),
         directory.getLogIdentity(),
-        (_, record) -> inspector.inspectRecord(record));
+        inspector::inspectRecord);
     return inspector;
   }
 }

@@ -71,6 +71,51 @@ def test_scrub_repairs_an_unreadable_block_whose_page_is_cached():
         assert poll_until(lambda: cluster.read_metrics()["skyway_repaired_blocks_total"], 90, 1)
 
 
+@pytest.mark.parametrize("finder", ["scrub", "start"])
+def test_outage_of_a_disk_is_no_damage(finder):
+    with Cluster(init_options=["--partitions=1"], auto_start=False) as cluster:
+        faults, node = DiskFaults(cluster.directory), cluster.names[0]
+        directory = cluster.get_data_directory(node)
+        cluster.environment = faults.environment
+        cluster.start_nodes()
+        plan_id = cluster.submit_plan(create_indexed_flight("first", 0))["id"]
+        wait_until(lambda: (directory / "state/store/plans.blocks").stat().st_size, 30, "the plan is stored")
+        if finder == "start":
+            cluster.terminate_nodes(node)
+
+        faults.fail_all_reads(directory)
+        if finder == "start":
+            cluster.launch_nodes(node)
+        process = cluster.processes[node]
+        wait_until(
+            lambda: process.poll() is not None or "a scrub has failed" in process.read_output(), 120, "a read fails"
+        )
+        time.sleep(5)
+        faults.clear_fault()
+
+        assert "replacing a damaged log segment" not in process.read_output()
+        cluster.kill_nodes(node)
+        cluster.start_nodes(node)
+        assert not list(directory.glob("corrupt-*"))
+        assert cluster.read_plan(plan_id)["active"]
+
+
+def test_scrub_checks_tables_without_direct_io():
+    with Cluster(init_options=["--partitions=1"], auto_start=False) as cluster:
+        faults, node = DiskFaults(cluster.directory), cluster.names[0]
+        store = cluster.get_data_directory(node) / "state/store"
+        faults.refuse_direct_io("/state/store/")
+        cluster.environment = faults.environment
+        cluster.start_nodes()
+        cluster.submit_plan(create_indexed_flight("first", 0))
+        wait_until(lambda: len(list(store.glob("index/*.sst"))) > 1, 30, "the first table is committed")
+
+        with min(store.glob("index/*.sst")).open("r+b") as table:
+            table.write(b"damage")
+
+        assert poll_until((store / "corruption.txt").exists, 90, 1), cluster.processes[node].read_output()[-1500:]
+
+
 def test_repeated_archive_completes_after_a_failed_stub_write():
     with Cluster(region_count=1, clock_offset_seconds=-3 * DAY_SECONDS) as cluster:
         cluster.submit_plan(create_flight("flight", cluster.get_time() + 600))

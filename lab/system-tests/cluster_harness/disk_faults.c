@@ -3,6 +3,7 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <fnmatch.h>
+#include <stdarg.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -13,7 +14,8 @@
 #define SECTOR_BYTES 4096
 
 /* The target of the symbolic link $DISK_FAULT_RULE is "delay MILLISECONDS PATH_PART", "eio INODE -",
-   "eio INODE SECTOR_OFFSET", "direct-eio INODE -" or "write ERRNO PATH_PATTERN". */
+   "eio INODE SECTOR_OFFSET", "direct-eio INODE -", "outage 0 PATH_PART", "no-direct 0 PATH_PART" or
+   "write ERRNO PATH_PATTERN". */
 static int read_rule(const char *kind, unsigned long *number, char *path_part) {
   char rule[256] = {0}, rule_kind[16];
   int saved_errno = errno;
@@ -57,6 +59,14 @@ static void fail_mappings(unsigned long inode, unsigned long sector_offset) {
   fclose(mappings);
 }
 
+static int has_outage(int descriptor) {
+  char path_part[128];
+  unsigned long unused;
+  if (!read_rule("outage", &unused, path_part)) return 0;
+  char path[1024] = {0};
+  return read_path(descriptor, path, sizeof path) && strstr(path, path_part);
+}
+
 /* Shortens a read that starts before the sector, as the page cache does. An offset of -1 is the descriptor's own. */
 static int fail_read(int descriptor, off64_t offset, size_t *size) {
   static unsigned long failed_inode;
@@ -64,6 +74,10 @@ static int fail_read(int descriptor, off64_t offset, size_t *size) {
   unsigned long inode;
   if (read_rule("direct-eio", &inode, offset_text) && has_inode(descriptor, inode)
       && fcntl(descriptor, F_GETFL) & O_DIRECT) {
+    errno = EIO;
+    return 1;
+  }
+  if (has_outage(descriptor)) {
     errno = EIO;
     return 1;
   }
@@ -95,6 +109,26 @@ static int fail_write(int descriptor) {
   static __typeof__(name) *next; \
   if (!next) next = dlsym(RTLD_NEXT, #name); \
   return next(__VA_ARGS__)
+
+static int open_file(const char *path, int flags, va_list arguments) {
+  char path_part[128];
+  unsigned long unused;
+  if (flags & O_DIRECT && read_rule("no-direct", &unused, path_part) && strstr(path, path_part)) {
+    errno = EINVAL;
+    return -1;
+  }
+  CALL_NEXT(open64, path, flags, __OPEN_NEEDS_MODE(flags) ? va_arg(arguments, mode_t) : 0);
+}
+#define DEFINE_OPEN(name) \
+  int name(const char *path, int flags, ...) { \
+    va_list arguments; \
+    va_start(arguments, flags); \
+    int descriptor = open_file(path, flags, arguments); \
+    va_end(arguments); \
+    return descriptor; \
+  }
+DEFINE_OPEN(open)
+DEFINE_OPEN(open64)
 
 ssize_t pwrite64(int descriptor, const void *buffer, size_t size, off64_t offset) {
   delay_write(descriptor);

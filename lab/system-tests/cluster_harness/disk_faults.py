@@ -33,6 +33,14 @@ class DiskFaults:
         """Makes this file unreadable on the disk, while the page cache still has it."""
         self._set_rule(f"direct-eio {path.stat().st_ino} -")
 
+    def fail_all_reads(self, directory: Path) -> None:
+        """Makes reads of every file in directory fail with EIO, as in an outage of its disk."""
+        self._set_rule(f"outage 0 {directory.parent.name}/{directory.name}/")
+
+    def refuse_direct_io(self, path_part: str) -> None:
+        """Makes an open with O_DIRECT fail for each file whose path contains path_part."""
+        self._set_rule(f"no-direct 0 {path_part}")
+
     def fail_next_write(self, path_pattern: str) -> None:
         """Makes one write to a file that matches the glob path_pattern fail with EIO, which ends the fault."""
         self._set_rule(f"write {errno.EIO} {path_pattern}")

@@ -172,7 +172,7 @@ final class IndexDatabase implements AutoCloseable {
     try (LRUCache cache = new LRUCache(WRITE_BUFFER_BYTES);
         BloomFilter filter = new BloomFilter(10);
         Options options =
-            createOptions(cache, filter).setUseDirectReads(ReadCheck.hasAlignedBlocks(directory));
+            createOptions(cache, filter).setUseDirectReads(ReadCheck.allowsDirectReads(table));
         SstFileReader reader = new SstFileReader(options)) {
       reader.open(table.toString());
       reader.verifyChecksum();

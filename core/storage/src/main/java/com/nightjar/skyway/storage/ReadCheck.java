@@ -14,10 +14,12 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a bad sector from a transient error, and from errors that no copy of the data cures. Each
- * method raises {@link CorruptDataException} for a file that opens, but whose reads keep failing.
+ * method raises {@link CorruptDataException} for a file that opens, but whose reads keep failing
+ * while its disk serves other reads.
  */
 final class ReadCheck {
   private static final int ATTEMPT_COUNT = 3;
@@ -94,21 +96,18 @@ final class ReadCheck {
     }
   }
 
-  /** The JDK allows direct I/O only in whole blocks of the file system. */
-  static boolean hasAlignedBlocks(Path file) throws IOException {
-    return ALIGNMENT_BYTES % Files.getFileStore(file).getBlockSize() == 0;
+  /** Returns whether {@code file} exists, and can be read with direct I/O. */
+  static boolean allowsDirectReads(Path file) throws IOException {
+    try (FileChannel channel = tryOpenDirect(file)) {
+      return channel != null;
+    }
   }
 
   /** Opens {@code file} for {@link #readAligned}, with direct I/O if its file system has that. */
   static FileChannel openUncached(Path file) throws IOException {
-    try {
-      if (hasAlignedBlocks(file)) {
-        return FileChannel.open(file, StandardOpenOption.READ, ExtendedOpenOption.DIRECT);
-      }
-    } catch (IOException | UnsupportedOperationException _) {
-      // The next open reports any other cause.
-    }
-    return FileChannel.open(file, StandardOpenOption.READ);
+    return tryOpenDirect(file) instanceof FileChannel channel
+        ? channel
+        : FileChannel.open(file, StandardOpenOption.READ);
   }
 
   /** Makes one attempt. Returns fewer than {@code byteCount} bytes only at the end of the file. */
@@ -132,8 +131,21 @@ final class ReadCheck {
     }
   }
 
+  private static @Nullable FileChannel tryOpenDirect(Path file) {
+    try {
+      // The JDK allows direct I/O only in whole blocks of the file system.
+      if (ALIGNMENT_BYTES % Files.getFileStore(file).getBlockSize() == 0) {
+        return FileChannel.open(file, StandardOpenOption.READ, ExtendedOpenOption.DIRECT);
+      }
+    } catch (IOException | UnsupportedOperationException _) {
+      // The caller's ordinary open reports any other cause.
+    }
+    return null;
+  }
+
   private static <T extends Closeable> byte[] repeatRead(
       Path file, long offset, Opener<T> opener, Read<T> read) throws IOException {
+    boolean isDiskReadable = true;
     for (int attempt = 1; ; attempt++) {
       T input = opener.openFile();
       try (input) {
@@ -141,6 +153,10 @@ final class ReadCheck {
       } catch (ClosedChannelException interruption) {
         throw interruption;
       } catch (IOException error) {
+        isDiskReadable = isDiskReadable && DiskProbe.canReadBeside(file);
+        if (attempt == ATTEMPT_COUNT && !isDiskReadable) {
+          throw new IOException("cannot read %s, nor other files on its disk".formatted(file), error);
+        }
         if (attempt == ATTEMPT_COUNT) {
           throw new CorruptDataException(
               file,

@@ -84,3 +84,4 @@ An independent tester (a model) read the tests and checkers that lost lines. The
 | simulator ProgressChecker | The exemption covers each non-voting suspended node, not only those suspended at the repair | slightly **weaker** | A suspension that is reported within the notice time after the repair is now exempt, if the node had a refused connection or its group a SIGTERM. `findsSuspensionThatFollowsRepair` is kept |
 | test_restarts.py | `crash` loses its xfail. `refused` becomes `killed` (must pass) and `terminated` (xfail). `full-stop` (xfail) now waits 10 s. New `short-stop` | stricter, with one gap | `short-stop` turns a failure into `SetupError` if the start took over 8 s, which is still red. No case here has a refused connection |
 | ApiEventLoopsTest | The meter's test uses a fake clock; its handler is no longer added by hand | equal or stricter | It has an exact value, but needs 30 samples (60 ms) to return to 0, where one sufficed (**weaker**, follows the new estimator). gRPC is added |
+| `test_node_returns_after_damage_to_any_file` | The [sweep's](damage-sweep.md) sample replaced it | **was weaker** | It had lost four cases, resent a third of the plans, allowed extra plans, and passed without a file or without noticing the damage. All of that is back or asserted |

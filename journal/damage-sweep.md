@@ -15,7 +15,7 @@ Independent testers (models) found endless restarts, a hung start and the exit o
 | | every job runs a restore, an archive, a layout change and a move | Tried. Seven such clusters did not start on five cores |
 | | **a third of the jobs do, and each job damages its nodes in turn** | Chosen. Each node's copy is then the next case's source |
 
-A case passes if the node exits at most once, repeats a third of all verdicts, excludes a rival, and has its peers' digest and suspensions. The peers must admit a plan meanwhile, and neither exit nor set data aside. A running node is then restarted, and must not find what a scrub should have. The sweep fails on a file of an unknown kind.
+A case passes if the node exits at most once, repeats every verdict, excludes a rival, and has its peers' digest and suspensions and the exact number of plans. It must notice damage to a scrubbed file, and write a damaged small file again. A case without a file fails, unless that file is optional. The peers must admit a plan meanwhile, and neither exit nor set data aside. A running node is then restarted, and must not find what a scrub should have. The sweep fails on a file of an unknown kind.
 
 ## Result
 

@@ -49,7 +49,7 @@ def store_plans(cluster: Cluster) -> list[tuple[Json, Json]]:
 
 def check_plans(cluster: Cluster, history: list[tuple[Json, Json]]) -> None:
     for name in cluster.names:
-        for plan, verdict in history[::3]:
+        for plan, verdict in history:
             assert cluster.submit_plan(plan, node=name)["position"] == verdict["position"]
     assert cluster.submit_plan(history[1][0] | {"reference": "rival"}, None)["status"] == "excluded"
     states = [cluster.require_answer("/v1/state?consistency=latest", node=name) for name in cluster.names]
@@ -137,14 +137,33 @@ def test_node_replaces_its_damaged_layout_files() -> None:
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(("pattern", "case_count"), [("^stopped", 6), (r"^running:index/\*\.(run|sst)", 2)])
-def test_node_returns_after_damage_to_any_file(pattern: str, case_count: int) -> None:
+@pytest.mark.parametrize(
+    "names",
+    [
+        [
+            "stopped:identity:delete",
+            "stopped:data-layout:flip:peer_port-value",
+            "stopped:index/*.sst:delete",
+            "stopped:plans.blocks:flip:last_plan",
+            "stopped:committed-position:delete",
+        ],
+        [
+            "stopped:committed-position:flip:checksum",
+            "stopped:plans.blocks:truncate",
+            "stopped:log-used:delete",
+            "stopped:index/*.sst:flip:meta_index",
+        ],
+        ["running:index/*.run:delete", "running:index/*.sst:flip:data"],
+    ],
+    ids=lambda names: names[0],
+)
+def test_node_returns_after_damage_to_any_file(names: list[str]) -> None:
     """Runs a sample of the sweep in cluster_harness/damage_sweep.py."""
+    cases = {str(case): case for case in select_cases(seed=1, pattern="")}
     with start_sweep(has_maintenance=False) as sweep:
-        cases = [case for case in select_cases(seed=1, pattern=pattern) if not case.kind.needs_maintenance]
-        for case in cases[:case_count]:
-            print(case)
-            print(sweep.run_case(case, seed=1))
+        for name in names:
+            print(name)
+            print(sweep.run_case(cases[name], seed=1))
 
 
 def test_requests_that_need_no_damaged_block_do_not_wait_for_its_repair() -> None:

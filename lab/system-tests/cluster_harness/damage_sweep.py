@@ -72,6 +72,9 @@ class DamageSweep:
             self.lower_cluster_version()
             cluster.start_nodes()
         cluster.run_command("cluster", "finalize")
+        # The commands have filed plans of their own.
+        admitted_count = cluster.require_answer("/v1/state?consistency=latest")["admitted"]
+        self.command_plan_count = admitted_count - len(self.history)
         for _ in range(PLAN_COUNT):
             self.add_plan(self.names[0])
         version = cluster.require_answer("/v1/configuration?consistency=latest")["version"]
@@ -139,11 +142,10 @@ class DamageSweep:
         name, *other_names = sorted(self.names, key=lambda name: not self.list_files(case, name))
         supervisor = Supervisor(cluster, name)
         self.create_missing_file(case, supervisor)
-        if not self.list_files(case, name):
-            return "no such file"
         if not case.is_running:
             cluster.terminate_nodes(name)
         if not (files := self.list_files(case, name)):
+            assert case.kind.is_optional, f"{name} has no file {case.kind.pattern}"
             if not case.is_running:
                 cluster.start_nodes(name)
             return "no such file"
@@ -175,10 +177,21 @@ class DamageSweep:
             wait_seconds = max(
                 SCRUB_SECONDS * (case.kind.is_scrubbed and needs_scrub), CHECKPOINT_SECONDS * case.is_running
             )
-            supervisor.poll_until(is_detected, wait_seconds)
+            was_detected = supervisor.poll_until(is_detected, wait_seconds)
+            # A merge can drop a deleted file that is still open, which check_restart then confirms.
+            may_be_merged = case.is_running and case.fault == "delete" and file.suffix in (".run", ".sst")
+            if case.kind.is_scrubbed and needs_scrub and not may_be_merged:
+                assert was_detected, f"{name} has not detected the damage to {file}"
             self.check_node(supervisor)
+            # An empty marker has no sector.
+            if case.kind.is_rewritten and not case.is_running and (case.kind.fields or case.fault == "delete"):
+                assert supervisor.poll_until(
+                    lambda: file.exists() and self.is_replaced(file, original.fileno(), case), RECOVERY_SECONDS
+                ), f"{name} has not written {file} again"
             outcome = "repaired" if supervisor.count_repairs() > repair_count else "served"
             if case.kind.is_scrubbed and outcome == "served" and not self.is_replaced(file, original.fileno(), case):
+                # Damage to the log's last frame passes for a torn write.
+                assert case.field.startswith("last_frame") and not case.is_running, f"{name} still uses {file}"
                 outcome = "kept the file"
             if case.is_running:
                 self.check_restart(case, supervisor)
@@ -238,7 +251,7 @@ class DamageSweep:
                 return False
             states = {(response.body["admitted"], response.body["digest"]) for response in responses}
             assert len(states) == 1, responses
-            assert states.pop()[0] >= len(self.history), responses
+            assert states.pop()[0] == len(self.history) + self.command_plan_count, responses
             return True
 
         def is_serving() -> bool:
@@ -246,7 +259,7 @@ class DamageSweep:
                 cluster.are_healthy(name)
                 and all(
                     has_verdict(plan, {"status": "admitted", "position": verdict["position"]})
-                    for plan, verdict in self.history[::3]
+                    for plan, verdict in self.history
                 )
                 and has_verdict(rival, {"status": "excluded"})
                 and has_equal_digests()

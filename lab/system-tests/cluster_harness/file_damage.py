@@ -78,7 +78,8 @@ def find_text(text: bytes) -> FieldLocator:
 class FileKind:
     """pattern is relative to the data directory, and ** matches the directory of a later generation.
 
-    Of several matching files, the sweep takes the one at file_index, or else any.
+    Of several matching files, the sweep takes the one at file_index, or else any. A start writes a file with
+    is_rewritten again. The sweep fails if its cluster lacks a file, unless that has is_optional.
     """
 
     name: str
@@ -87,6 +88,8 @@ class FileKind:
     is_scrubbed: bool = False
     file_index: int | None = None
     needs_maintenance: bool = False
+    is_rewritten: bool = False
+    is_optional: bool = False
 
     def list_files(self, data_directory: Path) -> list[Path]:
         files = sorted(data_directory.glob(self.pattern))
@@ -153,16 +156,16 @@ LOG_SEGMENTS = [
     FileKind("prepared-segment", "**/state/log/*.log", LOG_HEADER_FIELDS, is_scrubbed=True, file_index=-1),
 ]
 FILE_KINDS = [
-    FileKind("identity", "**/identity.properties", IDENTITY_FIELDS),
+    FileKind("identity", "**/identity.properties", IDENTITY_FIELDS, is_rewritten=True),
     FileKind("lock", "**/lock", {}),
-    FileKind("log-used", "**/log-used", {}),
-    FileKind("log-lost", "**/log-lost", {}),
-    FileKind("first-log", "**/first-log", {}),
+    FileKind("log-used", "**/log-used", {}, is_rewritten=True),
+    FileKind("log-lost", "**/log-lost", {}, is_optional=True),
+    FileKind("first-log", "**/first-log", {}, is_optional=True),
     FileKind("cluster-version", "cluster-version", list_text_fields("active", "pinned", "base_version", "checksum")),
     FileKind("disk-history", "disk-history", CHECKED_FIELDS),
-    FileKind("started-shards", "started-shards", {"content": START}),
-    FileKind("started-shards.checked", "started-shards.checked", CHECKED_FIELDS),
-    FileKind("data-layout", "data-layout/layout.json", LAYOUT_FIELDS),
+    FileKind("started-shards", "started-shards", {"content": START}, is_optional=True),
+    FileKind("started-shards.checked", "started-shards.checked", CHECKED_FIELDS, is_optional=True),
+    FileKind("data-layout", "data-layout/layout.json", LAYOUT_FIELDS, is_rewritten=True),
     FileKind("layout", "layout.json", LAYOUT_FIELDS, needs_maintenance=True),
     FileKind("moves", "moves.json", list_text_fields("count", "peer_port", "checksum"), needs_maintenance=True),
     FileKind("suspensions", "suspensions.json", list_text_fields("operator", "version", "suspended", "checksum")),
@@ -171,11 +174,11 @@ FILE_KINDS = [
     ),
     TRAFFIC_SAMPLE,
     *LOG_SEGMENTS,
-    FileKind("spare-segment", "**/state/log/*.spare", MIDDLE),
+    FileKind("spare-segment", "**/state/log/*.spare", MIDDLE, is_optional=True),
     BLOCKS,
     REPAIRED_BLOCK,
     FileKind("plans.descriptors", f"{STORE}/plans.descriptors", DESCRIPTOR_FIELDS, is_scrubbed=True),
-    FileKind("committed-position", f"{STORE}/committed-position", CHECKED_FIELDS),
+    FileKind("committed-position", f"{STORE}/committed-position", CHECKED_FIELDS, is_rewritten=True),
     FileKind("image", f"{STORE}/image/*", IMAGE_FIELDS),
     FileKind("index/*.run", f"{STORE}/index/*.run", RUN_FIELDS, is_scrubbed=True),
     *list_database_kinds("index", needs_maintenance=False),

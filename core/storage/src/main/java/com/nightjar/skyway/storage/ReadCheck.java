@@ -155,7 +155,8 @@ final class ReadCheck {
       } catch (IOException error) {
         isDiskReadable = isDiskReadable && DiskProbe.canReadBeside(file);
         if (attempt == ATTEMPT_COUNT && !isDiskReadable) {
-          throw new IOException("cannot read %s, nor other files on its disk".formatted(file), error);
+          throw new IOException(
+              "cannot read %s, nor other files on its disk".formatted(file), error);
         }
         if (attempt == ATTEMPT_COUNT) {
           throw new CorruptDataException(

@@ -264,9 +264,7 @@ public final class StoppedCluster implements History, Closeable {
   private LogInspector inspectLog(DataDirectory directory) throws IOException {
     LogInspector inspector = new LogInspector(cluster.getTopology().regions().size());
     LogReader.replayLog(
-        directory.getLogDirectory(),
-        directory.getLogIdentity(),
-        inspector::inspectRecord);
+        directory.getLogDirectory(), directory.getLogIdentity(), inspector::inspectRecord);
     return inspector;
   }
 }

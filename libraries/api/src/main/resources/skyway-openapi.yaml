@@ -706,6 +706,7 @@ paths:
               maxProperties: 1
               properties:
                 current_disk: {type: string, description: "The node's incarnation. Its disk is not an old copy, and the missing nodes are stopped."}
+                only_process: {type: string, description: "The node's incarnation. No earlier process of the node runs, on any machine."}
                 new_cluster: {type: string, description: The node's incarnation. Its shard group has never run.}
                 current_time: {type: string, format: date-time, description: Positions may catch up with clocks within 5 minutes of this time.}
       responses:
@@ -1551,6 +1552,7 @@ components:
         incarnation: {type: string, description: Names the node's current recovery in a statement.}
         voting: {type: boolean}
         witness: {type: boolean, description: "The node has finished a recovery with its present disk, or has never voted in a layout that has run."}
+        new_machine: {type: boolean, description: Present while the node waits for one more voter or for only_process.}
         has_run: {type: boolean, description: The node knows that its shard group has run before.}
         suspended: {type: array, items: {type: string}, description: The nodes that must recover before their votes count again.}
         service_time: {type: string, format: date-time}

@@ -27,6 +27,7 @@ public final class AttestCommand extends ResumeCommand {
         ProcessProbe.listNodesWithProcess(
             groups.stream()
                 .filter(group -> group.hasMajority() && group.isWaiting())
+                .filter(group -> group.listNewMachines().isEmpty())
                 .flatMap(group -> group.missingNodes().stream())
                 .distinct()
                 .toList());
@@ -35,6 +36,9 @@ public final class AttestCommand extends ResumeCommand {
 
   @Override
   Optional<String> findRefusal(GroupRecovery group) {
+    if (!group.listNewMachines().isEmpty()) {
+      return Optional.empty();
+    }
     List<Topology.Node> unstoppedNodes =
         group.missingNodes().stream().filter(nodesWithProcess::contains).toList();
     if (!unstoppedNodes.isEmpty()) {
@@ -56,11 +60,18 @@ public final class AttestCommand extends ResumeCommand {
 
   @Override
   List<NodeRecovery> listRecipients(GroupRecovery group) {
-    return group.listNodes(state -> state.witness() && !state.voting());
+    return group.listNewMachines().isEmpty()
+        ? group.listNodes(state -> state.witness() && !state.voting())
+        : group.listNewMachines();
   }
 
   @Override
   String describeStatement(GroupRecovery group) {
+    if (!group.listNewMachines().isEmpty()) {
+      return "no earlier process of "
+          + NodeRecovery.joinNames(group.listNewMachines())
+          + " runs on another machine";
+    }
     return "the disks of "
         + NodeRecovery.joinNames(listRecipients(group))
         + " are not old copies, that no earlier machine of these nodes runs again"
@@ -72,6 +83,8 @@ public final class AttestCommand extends ResumeCommand {
 
   @Override
   RecoveryStatement createStatement(RecoveryAnswer state) {
-    return new RecoveryStatement.CurrentDisk(state.incarnation());
+    return Boolean.TRUE.equals(state.newMachine())
+        ? new RecoveryStatement.OnlyProcess(state.incarnation())
+        : new RecoveryStatement.CurrentDisk(state.incarnation());
   }
 }

@@ -18,7 +18,12 @@ record GroupRecovery(String name, List<NodeRecovery> answers, List<Topology.Node
 
   /** Returns whether the group has too few voters for the other nodes to recover from. */
   boolean isWaiting() {
-    return !meetsEveryMajority(RecoveryAnswer::voting);
+    return !meetsEveryMajority(RecoveryAnswer::voting) || !listNewMachines().isEmpty();
+  }
+
+  /** Returns the nodes that have enough voters, provided that their earlier processes are stopped. */
+  List<NodeRecovery> listNewMachines() {
+    return listNodes(state -> Boolean.TRUE.equals(state.newMachine()));
   }
 
   boolean hasMajority() {

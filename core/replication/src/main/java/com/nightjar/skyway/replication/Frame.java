@@ -8,14 +8,19 @@ import java.util.List;
  *
  * @param sequence rises within the sender's incarnation
  * @param isFetchResponse the segments and offers answer a request of the recipient
+ * @param machineIncarnations see {@link MachineTracker}. It is empty in an odd group, and before
+ *     cluster version 6
  */
 @SuppressWarnings("ArrayRecordComponent") // Frames are never compared; boxing would cost.
 record Frame(
     long sequence,
     boolean isFetchResponse,
     long[] incarnations,
+    long[] machineIncarnations,
     ClockSample clocks,
     PeerReport report,
     List<Segment> segments,
     List<FetchRequest> requests,
-    List<BaseOffer> offers) {}
+    List<BaseOffer> offers) {
+  static final long[] NO_MACHINES = {};
+}

@@ -12,6 +12,7 @@ final class FrameCodec {
 
   private static final int VERSION = 2;
   private static final int FETCH_RESPONSE_FLAG = 1;
+  private static final int MACHINES_FLAG = 2;
 
   /** Exceeds the size of everything but the segments, for the largest group. */
   private static final int MAX_FIXED_BYTES = 64 << 10;
@@ -40,9 +41,13 @@ final class FrameCodec {
     output
         .put((byte) VERSION)
         .put((byte) memberCount)
-        .put((byte) (frame.isFetchResponse() ? FETCH_RESPONSE_FLAG : 0));
+        .put(
+            (byte)
+                ((frame.isFetchResponse() ? FETCH_RESPONSE_FLAG : 0)
+                    | (frame.machineIncarnations().length > 0 ? MACHINES_FLAG : 0)));
     output.putLong(frame.sequence());
     FieldCodec.writeIncarnations(output, frame.incarnations());
+    FieldCodec.writeIncarnations(output, frame.machineIncarnations());
     writeClocks(frame.clocks());
     ReportCodec.writeReport(output, frame.report());
     output.put((byte) frame.segments().size());
@@ -107,6 +112,8 @@ final class FrameCodec {
     int flags = input.get();
     long sequence = FieldCodec.readUnsigned(input, "sequence");
     long[] incarnations = fields.readIncarnations(input);
+    long[] machines =
+        (flags & MACHINES_FLAG) != 0 ? fields.readIncarnations(input) : Frame.NO_MACHINES;
     ClockSample clocks =
         new ClockSample(
             readClock(input),
@@ -132,7 +139,7 @@ final class FrameCodec {
     }
     boolean isFetchResponse = (flags & FETCH_RESPONSE_FLAG) != 0;
     return new Frame(
-        sequence, isFetchResponse, incarnations, clocks, report, segments, requests, offers);
+        sequence, isFetchResponse, incarnations, machines, clocks, report, segments, requests, offers);
   }
 
   private static long readClock(ByteBuffer input) {

@@ -93,6 +93,7 @@ final class FrameFactory {
         sequence++,
         isFetchResponse,
         member.incarnations,
+        member.isTrackingMachines() ? member.machineIncarnations : Frame.NO_MACHINES,
         link.createClockSample(clock, shared.wallMicros()),
         report,
         segments,

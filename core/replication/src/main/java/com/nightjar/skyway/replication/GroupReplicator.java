@@ -24,6 +24,7 @@ final class GroupReplicator implements Replicator {
   private final LogRetention retention;
   private final Recovery recovery;
   private final Resumption resumption;
+  private final MachineTracker machines;
   private final Suspensions suspensions;
   private final Proxies proxies;
   private final DuplicateDetector duplicates;
@@ -68,6 +69,7 @@ final class GroupReplicator implements Replicator {
     retention = new LogRetention(member, clock, peers, streams, writer);
     recovery = new Recovery(member, clock, peers, streams, events, config);
     resumption = new Resumption(environment, member, clock);
+    machines = new MachineTracker(member);
     suspensions = new Suspensions(member, clock, peers, health);
     proxies = new Proxies(member, clock, peers, health, streams);
     duplicates = new DuplicateDetector(member, config.memberNames().get(member.memberIndex));
@@ -98,6 +100,12 @@ final class GroupReplicator implements Replicator {
   public void setRestartRecord(RestartRecord record) {
     requireStarted(false, "setRestartRecord");
     resumption.setStoredRecord(record);
+  }
+
+  @Override
+  public void setMachineMarker(MachineMarker marker) {
+    requireStarted(false, "setMachineMarker");
+    machines.setMarker(marker);
   }
 
   @Override
@@ -155,7 +163,9 @@ final class GroupReplicator implements Replicator {
     isStarted = true;
     clock.updateNow();
     member.releasedPosition = Math.max(0, storedPosition);
+    member.isVersion6Active = environment.isVersion6Active();
     replay.finishReplay();
+    machines.loadMarker();
     if (resumption.resumeIncarnation()) {
       resumption.findServiceMicros().ifPresent(synchronizer::confirmTime);
       recovery.startRecovery();
@@ -188,10 +198,11 @@ final class GroupReplicator implements Replicator {
     }
     // Votes of older incarnations must be gone before this frame's votes join them.
     peers.mergeIncarnations(frame.incarnations());
+    machines.mergeIncarnations(frame.machineIncarnations());
     if (member.incarnations[member.memberIndex] != member.ownIncarnation) {
       duplicates.recordConflict();
       recovery.startIncarnation();
-    } else if (resumption.isIncarnationReused(frame)) {
+    } else if (resumption.isIncarnationReused(frame) || machines.isMachineSuperseded()) {
       recovery.startIncarnation();
       resumption.updateRecord();
     }
@@ -229,6 +240,7 @@ final class GroupReplicator implements Replicator {
     writer.refreshSyncLatency();
     health.refreshHealth();
     recovery.advanceRecovery();
+    machines.updateMarker();
     resumption.updateRecord();
     proxies.acquireProxies();
     fences.advanceFences();
@@ -310,6 +322,7 @@ final class GroupReplicator implements Replicator {
     switch (statement) {
       // By then, an earlier process on another machine detects its pause.
       case OperatorStatement.CurrentDisk _ -> recovery.attestMember(Resumption.MAX_PAUSE_MICROS);
+      case OperatorStatement.OnlyProcess _ -> member.isOnlyProcess = true;
       case OperatorStatement.NewGroup _ -> recovery.attestMember(0);
       case OperatorStatement.CurrentTime(long unixMicros) -> synchronizer.confirmTime(unixMicros);
     }
@@ -502,7 +515,7 @@ final class GroupReplicator implements Replicator {
         votes.applyReport(stream, streamReport);
         fences.applyReport(stream, streamReport);
       }
-      recovery.recordResponse(link);
+      recovery.recordResponse(link, frame.machineIncarnations());
       proxies.recordReport(link);
     }
     for (FetchRequest request : frame.requests()) {

@@ -56,6 +56,10 @@ public final class LogInspector {
         input.getLong();
         yield 0;
       }
+      case RecordFormat.MACHINES -> {
+        fields.readIncarnations(input);
+        yield 0;
+      }
       case RecordFormat.PROMISE -> {
         fields.readStream(input);
         hasPromise |= fields.readBallot(input) != 0;

@@ -83,6 +83,9 @@ final class LogReplay {
               Math.max(member.originPosition, RecordFormat.readLossBound(input));
       case RecordFormat.RESUMPTION_COUNT ->
           member.resumptionCount = FieldCodec.readUnsigned(input, "resumptionCount");
+      case RecordFormat.MACHINES ->
+          System.arraycopy(
+              fields.readIncarnations(input), 0, member.machineIncarnations, 0, member.memberCount);
       case RecordFormat.PROMISE -> readStream(input).raisePromise(fields.readBallot(input));
       case RecordFormat.FENCE -> readStream(input).setFences(fields.readFences(input));
       case RecordFormat.SEGMENT -> replaySegment(sequence, fields.readSegment(input));

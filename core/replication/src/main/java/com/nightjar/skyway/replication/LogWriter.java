@@ -50,6 +50,7 @@ final class LogWriter {
   private final ArrayDeque<PendingRecord> pendingRecords = new ArrayDeque<>();
   private final StreamReport[] loggedReports;
   private long[] loggedIncarnations;
+  private long[] loggedMachines = Frame.NO_MACHINES;
   private long loggedOriginPosition;
   private boolean isWitnessLogged;
   private ByteBuffer output = ByteBuffer.allocate(64 << 10);
@@ -88,7 +89,9 @@ final class LogWriter {
   void writeChanges() {
     if (loggedOriginPosition != member.originPosition
         || isWitnessLogged != member.isWitness
-        || !Arrays.equals(loggedIncarnations, member.incarnations)) {
+        || !Arrays.equals(loggedIncarnations, member.incarnations)
+        || (member.isTrackingMachines()
+            && !Arrays.equals(loggedMachines, member.machineIncarnations))) {
       writeMember();
     }
     for (StreamReplica stream : streams) {
@@ -186,6 +189,10 @@ final class LogWriter {
     startOperation(RecordFormat.WITNESS, 0).put((byte) (isWitnessLogged ? 1 : 0));
     if (member.resumptionCount > 0) {
       startOperation(RecordFormat.RESUMPTION_COUNT, 0).putLong(member.resumptionCount);
+    }
+    if (member.isTrackingMachines()) {
+      loggedMachines = member.machineIncarnations.clone();
+      FieldCodec.writeIncarnations(startOperation(RecordFormat.MACHINES, 0), loggedMachines);
     }
   }
 

@@ -23,6 +23,15 @@ final class MemberState {
   /** The highest known incarnation of each member: a counter above the bits of a start nonce. */
   final long[] incarnations;
 
+  /** The highest known machine incarnation of each member. See {@link MachineTracker}. */
+  final long[] machineIncarnations;
+
+  /** The machine incarnation of this process. */
+  long ownMachineIncarnation;
+
+  /** No earlier process of this member can still vote, by the marker or an operator's statement. */
+  boolean isOnlyProcess;
+
   /** The incarnations that the local log holds durably. */
   long[] durableIncarnations;
 
@@ -129,6 +138,7 @@ final class MemberState {
     pollIntervalMicros = pollIntervals.frameMicros();
     deferralMicros = Replicators.getDeferralMicros(flushIntervalMicros);
     incarnations = new long[memberCount];
+    machineIncarnations = new long[memberCount];
     durableIncarnations = new long[memberCount];
     nonce = Math.floorMod(config.startNonce(), SUSPENSION_NONCE);
     originPosition = config.recovery().originPosition();
@@ -140,7 +150,8 @@ final class MemberState {
 
   /** Takes an incarnation above every known one. The member does not vote until it recovers. */
   void startIncarnation() {
-    ownIncarnation = (((incarnations[memberIndex] >>> NONCE_BITS) + 1) << NONCE_BITS) | nonce;
+    long highest = Math.max(incarnations[memberIndex], machineIncarnations[memberIndex]);
+    ownIncarnation = (((highest >>> NONCE_BITS) + 1) << NONCE_BITS) | nonce;
     incarnations[memberIndex] = ownIncarnation;
     isResumed = false;
     isContinuous = false;
@@ -157,6 +168,24 @@ final class MemberState {
     isAttested = false;
     silentMask = 0;
     changeCount++;
+    isOnlyProcess &= hasLatestMachine();
+    if (!isOnlyProcess) {
+      takeMachineIncarnation();
+    }
+  }
+
+  /** Returns whether frames and the log carry {@link #machineIncarnations}. */
+  boolean isTrackingMachines() {
+    return isVersion6Active && memberCount % 2 == 0;
+  }
+
+  boolean hasLatestMachine() {
+    return machineIncarnations[memberIndex] == ownMachineIncarnation;
+  }
+
+  void takeMachineIncarnation() {
+    ownMachineIncarnation = ownIncarnation;
+    machineIncarnations[memberIndex] = Math.max(machineIncarnations[memberIndex], ownIncarnation);
   }
 
   /** Takes the incarnation right after {@code previous}, unless that one is a suspension. */

@@ -15,6 +15,14 @@ public sealed interface OperatorStatement {
     }
   }
 
+  /** No earlier process of the member runs, on any machine. */
+  record OnlyProcess(long incarnation) implements OperatorStatement {
+    @Override
+    public String findContradiction(ReplicationStatus status) {
+      return compareIncarnation(incarnation, status);
+    }
+  }
+
   /** The group has never run, so the member's empty disk lacks nothing. */
   record NewGroup(long incarnation) implements OperatorStatement {
     @Override

@@ -125,6 +125,7 @@ final class PayloadAssembler {
         frame.sequence(),
         frame.isFetchResponse(),
         frame.incarnations(),
+        frame.machineIncarnations(),
         frame.clocks(),
         frame.report(),
         segments,

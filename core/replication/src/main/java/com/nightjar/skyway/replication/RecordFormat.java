@@ -16,6 +16,7 @@ import java.nio.ByteBuffer;
  *   <li>FENCE: a stream, its fence and its commit limit.
  *   <li>FORCED_RECOVERY: four longs, which only release 0.3.0 wrote. See {@link #readLossBound}.
  *   <li>RESUMPTION_COUNT: how often a {@link Resumption} has happened, if at all.
+ *   <li>MACHINES: the machine incarnations, in an even group from cluster version 6.
  * </ul>
  */
 final class RecordFormat {
@@ -30,6 +31,7 @@ final class RecordFormat {
   static final byte FENCE = 7;
   static final byte FORCED_RECOVERY = 8;
   static final byte RESUMPTION_COUNT = 9;
+  static final byte MACHINES = 10;
 
   private RecordFormat() {}
 

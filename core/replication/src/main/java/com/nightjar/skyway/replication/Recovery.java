@@ -66,10 +66,12 @@ final class Recovery {
     startedAtMicros = clock.getNowMicros();
   }
 
-  void recordResponse(PeerLink link) {
+  void recordResponse(PeerLink link, long[] machineIncarnations) {
     // The members that answer also set the clock, so each must have given a clock sample.
     if (member.hasRecoveryQuorum
         || link.getReport().storedIncarnation() != member.ownIncarnation
+        || (machineIncarnations.length > 0
+            && machineIncarnations[member.memberIndex] != member.ownMachineIncarnation)
         || !link.delay.hasSample()) {
       return;
     }
@@ -128,7 +130,9 @@ final class Recovery {
         message.listNames(member.getDurableSuspendedMask()),
         Arrays.stream(member.incarnations).boxed().toList(),
         isAwaitingProxies,
-        isFounder);
+        isFounder,
+        !member.hasRecoveryQuorum
+            && new RecoveryQuorum(member, listReachableResponses()).isAwaitingOnlyProcess());
   }
 
   /** A successor's stores fill before its first start, so its lost data proves nothing. */

@@ -43,8 +43,12 @@ final class RecoveryMessage {
   }
 
   static String selectAdvice(RecoveryQuorum quorum, boolean hasPromise, boolean isSuccessor) {
-    if (quorum.isComplete(hasPromise)) {
+    if (quorum.hasVoterQuorum() || quorum.isComplete(hasPromise)) {
       return CATCHING_UP;
+    }
+    if (quorum.isAwaitingOnlyProcess()) {
+      return "this node's earlier process may still run on another machine: start a missing node, or"
+          + " run `skyway cluster attest` if that process is stopped";
     }
     if (!hasPromise && isSuccessor) {
       return "none of them has run in this layout: start the missing nodes, finish `skyway layout change`,"

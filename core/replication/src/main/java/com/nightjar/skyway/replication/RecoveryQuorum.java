@@ -15,6 +15,12 @@ final class RecoveryQuorum {
    */
   private final boolean hasUnusedDiskQuorum;
 
+  /**
+   * The fewest peers that must learn of this incarnation. Two halves of an even group need not
+   * meet, so an earlier process that still votes could help the other half to recover a member.
+   */
+  private final int minPeerCount;
+
   private int answerMask;
   private int voterMask;
   private int attestedMask;
@@ -35,7 +41,11 @@ final class RecoveryQuorum {
     continuousMask = member.isContinuous ? MemberMasks.addMember(0, member.memberIndex) : 0;
     addMember(member.memberIndex, false, member.createRecoveryReport());
     int firstIncarnationMask = member.isWitnessDurable ? member.firstIncarnationMask : -1;
+    int newcomerMask = -1;
     for (RecoveryResponse answer : answers) {
+      if (answer.report.isVoting()) {
+        newcomerMask &= answer.getFirstIncarnationMask(member);
+      }
       if (answer.report.recovery().isWitness()) {
         firstIncarnationMask &= answer.getFirstIncarnationMask(member);
       }
@@ -60,10 +70,26 @@ final class RecoveryQuorum {
             && Integer.bitCount(witnessMask | (unusedMask & firstIncarnationMask))
                 >= member.majority;
     witnessMask |= unusedMask & attestedMask;
+    // One of f + 1 voters would know any earlier incarnation that has voted.
+    boolean hasNeverVoted =
+        hasVotingHalf() && MemberMasks.containsMember(newcomerMask, member.memberIndex);
+    minPeerCount =
+        member.isTrackingMachines() && !member.isOnlyProcess && !hasNeverVoted
+            ? Math.min(member.majority, member.memberCount - 1)
+            : 0;
   }
 
   /** Returns whether the voting peers share a member, other than this one, with every majority. */
   boolean hasVoterQuorum() {
+    return hasVotingHalf() && Integer.bitCount(voterMask) >= minPeerCount;
+  }
+
+  /** See {@link RecoveryStatus#isAwaitingOnlyProcess}. */
+  boolean isAwaitingOnlyProcess() {
+    return hasVotingHalf() && !hasVoterQuorum();
+  }
+
+  private boolean hasVotingHalf() {
     return Integer.bitCount(voterMask) > member.getFaultLimit();
   }
 
@@ -161,13 +187,15 @@ final class RecoveryQuorum {
     return proxyMask;
   }
 
+  /** An attestation also states that the earlier machines are stopped. */
   private boolean hasAttestedQuorum() {
     int requiredCount = member.isAttested ? member.majority : member.getFaultLimit() + 1;
-    return Integer.bitCount(voterMask | attestedMask) >= requiredCount;
+    return attestedMask != 0 && Integer.bitCount(voterMask | attestedMask) >= requiredCount;
   }
 
   private boolean hasDiskQuorum() {
     return Integer.bitCount(answerMask) >= Replicators.getRequiredDiskCount(member.memberCount)
+        && Integer.bitCount(answerMask) - 1 >= minPeerCount
         && Integer.bitCount(witnessMask) > member.getFaultLimit();
   }
 

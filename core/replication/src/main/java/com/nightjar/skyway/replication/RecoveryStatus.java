@@ -15,6 +15,8 @@ import java.util.List;
  *     Replicator#startHandover}, and no peer holds its proxy, so a restart of this member might
  *     have to wait for it
  * @param isFounder this process took part in the first start of its group
+ * @param isAwaitingOnlyProcess the member runs on a new machine, and its voting peers suffice only
+ *     with {@link OperatorStatement.OnlyProcess}
  */
 public record RecoveryStatus(
     long incarnation,
@@ -24,9 +26,10 @@ public record RecoveryStatus(
     List<String> suspendedMembers,
     List<Long> knownIncarnations,
     boolean isAwaitingProxies,
-    boolean isFounder) {
+    boolean isFounder,
+    boolean isAwaitingOnlyProcess) {
   public static final RecoveryStatus UNKNOWN =
-      new RecoveryStatus(0, false, false, false, List.of(), List.of(), false, false);
+      new RecoveryStatus(0, false, false, false, List.of(), List.of(), false, false, false);
 
   /** Returns whether the disk, unless it is an old copy, has all votes in a group that has run. */
   public boolean hasAllVotes() {

@@ -17,6 +17,9 @@ public interface Replicator {
   /** Sets the record that the last process of this member stored since the machine booted. */
   void setRestartRecord(RestartRecord record);
 
+  /** Sets the machine's marker. Without one, the member recovers as on a new machine. */
+  void setMachineMarker(MachineMarker marker);
+
   /**
    * Reports that the node has evidence outside its log that the group has run, so that an empty log
    * is no sign of a new group.

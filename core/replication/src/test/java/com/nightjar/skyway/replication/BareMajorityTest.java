@@ -52,7 +52,11 @@ class BareMajorityTest {
     group.verifyConvergence();
   }
 
-  /** The rejoining members still suspect every stream, and do not yet know that they lag. */
+  /**
+   * The rejoining members still suspect every stream, and do not yet know that they lag. Live frames
+   * can catch one up during the stall. It then completes a majority without the stalled member, and
+   * only that member's stream may get a surrogate.
+   */
   @ParameterizedTest
   @ValueSource(longs = {0, 60_000, 120_000})
   void startsNoElectionForStallAtTheEndOfPartition(long healDelayMicros) {
@@ -60,13 +64,29 @@ class BareMajorityTest {
     timer.runLoad(3 * SECOND_MICROS);
     List<Long> expectedBallots = listBallots();
 
+    long committedIndex = getStream(0, 11).committedIndex();
+    for (SimulatedMember member : group.members) {
+      Runnable listener = member.pollListener;
+      member.pollListener =
+          () -> {
+            listener.run();
+            ReplicationStatus.StreamStatus stream = getStream(member.index, 11);
+            if (stream.leader() == member.index && member.index != 11) {
+              assertThat(FAILED_MEMBERS)
+                  .anyMatch(index -> getStream(index, 11).committedIndex() >= committedIndex);
+              assertThat(stream.committedIndex()).isGreaterThanOrEqualTo(committedIndex);
+            }
+          };
+    }
+
     group.getMember(11).pauseProcess(200_000);
     timer.runLoad(healDelayMicros);
     group.network.healLinks();
     group.network.lossRate = 1;
     timer.runLoad(SECOND_MICROS);
 
-    assertThat(listBallots()).isEqualTo(expectedBallots);
+    assertThat(listBallots().subList(0, 6)).isEqualTo(expectedBallots.subList(0, 6));
+    assertThat(getStream(0, 11).leader()).isEqualTo(11);
   }
 
   @ParameterizedTest
@@ -83,8 +103,10 @@ class BareMajorityTest {
   }
 
   private List<Long> listBallots() {
-    List<ReplicationStatus.StreamStatus> streams =
-        group.getMember(0).replicator.getStatus().streams();
-    return OTHER_MEMBERS.stream().map(stream -> streams.get(stream).ballot()).toList();
+    return OTHER_MEMBERS.stream().map(stream -> getStream(0, stream).ballot()).toList();
+  }
+
+  private ReplicationStatus.StreamStatus getStream(int member, int stream) {
+    return group.getMember(member).replicator.getStatus().streams().get(stream);
   }
 }

@@ -196,6 +196,7 @@ class FollowerScheduleTest {
             frame.sequence(),
             false,
             frame.incarnations(),
+        frame.machineIncarnations(),
             frame.clocks(),
             frame.report(),
             List.of(),

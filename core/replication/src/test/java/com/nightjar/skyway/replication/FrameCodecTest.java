@@ -98,6 +98,7 @@ class FrameCodecTest {
         4,
         true,
         new long[] {1, 2, 3},
+        new long[] {1, 0, 2},
         new ClockSample(1, 2, 3, 4, 5, 6, 7, 8),
         new PeerReport(
             true,

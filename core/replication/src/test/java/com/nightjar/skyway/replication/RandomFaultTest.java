@@ -1,7 +1,6 @@
 package com.nightjar.skyway.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -57,26 +56,16 @@ class RandomFaultTest {
         0,
         group ->
             new ReplacementSchedule(group)
-                .runSchedule(
+                .runWithStatements(
                     group.random.nextBoolean()
                         ? SimulatedMember::crashProcess
-                        : member -> member.pauseProcess(1_000 * SimulatedGroup.SECOND_MICROS),
-                    Resumption.MAX_PAUSE_MICROS));
+                        : member -> member.pauseProcess(1_000 * SimulatedGroup.SECOND_MICROS)));
   }
 
-  /**
-   * Expects the known issue earlier-process-helps-empty-disk. A pause that is too short to be
-   * detected stands for a process behind a partition.
-   */
-  @Test
-  void losesEntryOnlyInEvenGroupIfEarlierProcessStillVotes() {
-    Consumer<SimulatedGroup> runGroup =
-        group ->
-            new ReplacementSchedule(group)
-                .runSchedule(member -> member.pauseProcess(9 * SimulatedGroup.SECOND_MICROS), 0);
-    runSeeds(5, 0, runGroup);
-    assertThatThrownBy(() -> runGroup.accept(new SimulatedGroup(6, 1)))
-        .hasMessageStartingWith("watermark superset is violated");
+  @ParameterizedTest
+  @ValueSource(ints = {5, 6, 7, 8, 12})
+  void keepsInvariantsWhenEarlierProcessesStillVote(int memberCount) {
+    runSeeds(memberCount, 0, group -> new ReplacementSchedule(group).runWithVotingProcesses());
   }
 
   private static void applyFaultsWithLongPauses(SimulatedGroup group, FaultSchedule faults) {

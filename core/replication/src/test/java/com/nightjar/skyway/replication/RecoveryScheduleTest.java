@@ -116,6 +116,7 @@ class RecoveryScheduleTest {
         frame.sequence(),
         false,
         frame.incarnations(),
+        frame.machineIncarnations(),
         new ClockSample(
             1,
             member.getTrueMicros(),

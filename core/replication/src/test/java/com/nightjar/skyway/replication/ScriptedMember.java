@@ -31,6 +31,7 @@ final class ScriptedMember implements ReplicationEnvironment, ReplicationListene
   private final int memberCount;
   private final FrameCodec codec;
   private final List<byte[]> records = new ArrayList<>();
+  private final MachineMarker machineMarker = MachineMarker.createInMemory();
   private int syncedCount;
   private int firstSequence;
   private long nowMicros;
@@ -41,6 +42,8 @@ final class ScriptedMember implements ReplicationEnvironment, ReplicationListene
     this.stream = stream;
     this.codec = new FrameCodec(memberCount);
     this.incarnations = new long[memberCount];
+    // The member has recovered on this machine before.
+    machineMarker.storeIncarnation(1);
     restartProcess(0);
   }
 
@@ -87,6 +90,7 @@ final class ScriptedMember implements ReplicationEnvironment, ReplicationListene
     for (int sequence = firstSequence; sequence < records.size(); sequence++) {
       replicator.replayRecord(sequence, ByteBuffer.wrap(records.get(sequence)));
     }
+    replicator.setMachineMarker(machineMarker);
     replicator.startRecovery(storedPosition);
     syncAndFlush();
   }
@@ -155,6 +159,7 @@ final class ScriptedMember implements ReplicationEnvironment, ReplicationListene
         frameSequence++,
         false,
         incarnations.clone(),
+        Frame.NO_MACHINES,
         new ClockSample(
             nowMicros,
             getTrueMicros(),

@@ -110,6 +110,7 @@ final class SimulatedDisk {
           limitCount += fields.readFences(input).limit().isInherited() ? 0 : 1;
         }
         case RecordFormat.RESUMPTION_COUNT -> skipBytes(input, Long.BYTES);
+        case RecordFormat.MACHINES -> fields.readIncarnations(input);
         case RecordFormat.PROMISE -> skipBytes(input, 1 + Long.BYTES);
         case RecordFormat.RESET, RecordFormat.BASE -> skipBytes(input, 1 + 4 * Long.BYTES);
         default -> {

@@ -34,6 +34,8 @@ final class SimulatedMember implements ReplicationEnvironment {
 
   RestartRecord restartRecord = RestartRecord.NONE;
 
+  MachineMarker machineMarker = MachineMarker.createInMemory();
+
   /** The disk is new or has lost synced data, and recovery has not finished since. */
   boolean isDamaged = true;
 
@@ -87,6 +89,7 @@ final class SimulatedMember implements ReplicationEnvironment {
       restartRecord = RestartRecord.NONE;
     }
     replicator.setRestartRecord(restartRecord);
+    replicator.setMachineMarker(machineMarker);
     replicator.startRecovery(disk.storedPosition);
     repeatTask(group.flushIntervalMicros / 2, this::runPoll);
     repeatTask(STORE_INTERVAL_MICROS, listener::storeDecidedEntries);

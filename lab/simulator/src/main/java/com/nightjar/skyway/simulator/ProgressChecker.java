@@ -173,8 +173,18 @@ final class ProgressChecker {
     List<SimulatedNode> nodes = selectRepairedNodes(group);
     int faultLimit = (group.size() - 1) / 2;
     long voterCount = nodes.stream().filter(SimulatedNode::isVoting).count();
+    boolean hasOnlyNewMachines = exemptions.areWaitingOnNewMachines(nodes, group.size());
+    if (hasOnlyNewMachines && voterCount == faultLimit + 1) {
+      counters.merge("attested_groups", 1L, Long::sum);
+      counters.put("runs_attested_for_new_machine", 1L);
+      nodes.forEach(node ->
+          node.submitStatement(
+              new OperatorStatement.OnlyProcess(node.getRecoveryStatus().incarnation())));
+      return;
+    }
     boolean hasDiskQuorum =
         nodes.size() > 2 * faultLimit
+            && !(hasOnlyNewMachines && nodes.size() == group.size() / 2 + 1)
             && !UnusedDiskOperator.isAttestationRequired(nodes, faultLimit);
     if (hasDiskQuorum || voterCount > faultLimit) {
       return;

@@ -88,6 +88,16 @@ final class RecoveryExemptions {
     return Optional.of(Reason.INTERRUPTION_WITHOUT_VOTER).filter(_ -> !canResume);
   }
 
+  /** Returns whether each waiting one of {@code nodes} is on a new machine, and so needs m peers. */
+  boolean areWaitingOnNewMachines(List<SimulatedNode> nodes, int memberCount) {
+    List<SimulatedNode> waitingNodes = selectNodes(nodes, node -> !node.isVoting());
+    return memberCount % 2 == 0
+        && memberCount > 2
+        && cluster.getVersion().compareTo(ClusterVersion.V6) >= 0
+        && !waitingNodes.isEmpty()
+        && waitingNodes.stream().allMatch(node -> node.getMachineMarker().readIncarnation() == 0);
+  }
+
   /** Returns whether the known issue covers a suspension of the last vote of {@code node}. */
   boolean isSuspended(SimulatedNode node) {
     NodeHistory history = getHistory(node);

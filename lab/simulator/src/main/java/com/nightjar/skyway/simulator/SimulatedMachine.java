@@ -18,6 +18,7 @@ final class SimulatedMachine {
   private final List<SimulatedNode> nodes = new ArrayList<>();
 
   private @Nullable GenerationRouter router;
+  private boolean isReplacedAtReboot;
   private int rebootCount;
   private long monotonicOffsetMicros = -1;
   private long clockErrorMicros;
@@ -50,6 +51,11 @@ final class SimulatedMachine {
   /** Returns what the API would call, or null while the machine is down. */
   @Nullable GenerationRouter getRouter() {
     return router;
+  }
+
+  /** Makes each later reboot a start on a new machine with the same disk, as of a new pod. */
+  void enableReplacement() {
+    isReplacedAtReboot = true;
   }
 
   int getRebootCount() {
@@ -112,6 +118,9 @@ final class SimulatedMachine {
         rebootCount++;
         monotonicOffsetMicros = -1;
         nodes.forEach(node -> node.setRestartRecord(RestartRecord.NONE));
+        if (isReplacedAtReboot) {
+          nodes.forEach(SimulatedNode::eraseMachineMarker);
+        }
       }
       router = new GenerationRouter(nodes.getFirst().startReplica());
       if (nodes.size() > 1) {

@@ -4,6 +4,7 @@ import com.nightjar.skyway.replica.ReplicaService;
 import com.nightjar.skyway.replica.message.SequencerMessage;
 import com.nightjar.skyway.replication.OperatorStatement;
 import com.nightjar.skyway.replication.RecoveryStatus;
+import com.nightjar.skyway.replication.MachineMarker;
 import com.nightjar.skyway.replication.RestartRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,7 @@ final class SimulatedNode {
   private SimulatedDisk disk;
   private @Nullable SimulatedProcess process;
   private RestartRecord restartRecord = RestartRecord.NONE;
+  private MachineMarker machineMarker = MachineMarker.createInMemory();
   private int threadCount;
   private long slowSyncMicros;
 
@@ -129,6 +131,14 @@ final class SimulatedNode {
   /** Returns whether this node, or a firewall before it, has ever refused a peer's connection. */
   boolean hasRefusedConnection() {
     return hasRefusedConnection;
+  }
+
+  MachineMarker getMachineMarker() {
+    return machineMarker;
+  }
+
+  void eraseMachineMarker() {
+    machineMarker = MachineMarker.createInMemory();
   }
 
   RestartRecord getRestartRecord() {

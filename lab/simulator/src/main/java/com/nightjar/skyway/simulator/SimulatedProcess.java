@@ -95,6 +95,7 @@ final class SimulatedProcess implements SequencerEnvironment {
     recordSync(requestedSequence);
     disk.replayRecords(sequencer);
     sequencer.setRestartRecord(node.getRestartRecord());
+    sequencer.setMachineMarker(node.getMachineMarker());
     if (node.hasLostData()) {
       sequencer.markDataLost();
     }

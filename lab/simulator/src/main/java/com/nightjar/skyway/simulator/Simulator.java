@@ -63,10 +63,13 @@ public final class Simulator {
     return new Result(result.summary(), result.eventCount() + lastingResult.eventCount(), counters);
   }
 
-  /** Returns a serving cluster with the seed's share of reboots and thread counts. */
+  /** Returns a serving cluster with the seed's share of reboots, new machines and thread counts. */
   static Simulator startRandomCluster(SimulationConfig config) {
     Simulator simulator = new Simulator(config);
     simulator.cluster.setRebootPercent(getRebootPercent(config));
+    if (Math.floorMod(config.seed(), 5) == 0) {
+      simulator.cluster.getMachines().forEach(SimulatedMachine::enableReplacement);
+    }
     for (SimulatedNode node : simulator.cluster.getNodes()) {
       node.setThreadCount(1 + simulator.cluster.getRandom().nextInt(config.partitionsPerShard()));
     }

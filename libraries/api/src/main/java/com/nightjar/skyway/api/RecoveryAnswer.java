@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param incarnation names the node's current recovery in a {@link RecoveryStatement}
  * @param witness the node has finished a recovery with its present disk, or has never voted in a
  *     layout that has run
+ * @param newMachine true while the node waits for one more voter or for {@link
+ *     RecoveryStatement.OnlyProcess}, and otherwise null
  * @param hasRun the node knows that its shard group has run before
  * @param suspended the nodes of its group that must recover before their votes count again
  * @param clockLagSeconds how far positions stay behind {@code serviceTime}
@@ -22,6 +24,7 @@ public record RecoveryAnswer(
     String incarnation,
     boolean voting,
     boolean witness,
+    @Nullable Boolean newMachine,
     boolean hasRun,
     List<String> suspended,
     Instant serviceTime,
@@ -39,6 +42,7 @@ public record RecoveryAnswer(
         incarnation,
         voting,
         witness,
+        newMachine,
         hasRun,
         suspended,
         serviceTime,

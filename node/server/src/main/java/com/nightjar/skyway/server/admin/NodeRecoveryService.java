@@ -36,12 +36,16 @@ public final class NodeRecoveryService {
     }
     layouts.getReplicasByLayout().values().stream()
         .map(RecoveryService::new)
-        .filter(service ->
-            request.equals(new RecoveryStatement.CurrentDisk(service.getRecovery().incarnation())))
+        .filter(service -> namesIncarnation(request, service.getRecovery().incarnation()))
         .findFirst()
         .orElseGet(() -> new RecoveryService(servingReplica))
         .submitStatement(request);
     return getRecovery();
+  }
+
+  private static boolean namesIncarnation(RecoveryStatement request, String incarnation) {
+    return request.equals(new RecoveryStatement.CurrentDisk(incarnation))
+        || request.equals(new RecoveryStatement.OnlyProcess(incarnation));
   }
 
   private RecoveryAnswer.LayoutRecovery describeLayout(Layout layout) {

@@ -27,6 +27,7 @@ public final class RecoveryService {
         HexFormat.of().toHexDigits(recovery.incarnation()),
         status.isVoting(),
         recovery.hasAllVotes(),
+        recovery.isAwaitingOnlyProcess() ? true : null,
         recovery.hasRun(),
         recovery.suspendedMembers(),
         Instant.EPOCH.plus(replica.getServiceMicros(), ChronoUnit.MICROS),
@@ -47,6 +48,8 @@ public final class RecoveryService {
         switch (request) {
           case RecoveryStatement.CurrentDisk(String incarnation) ->
               new OperatorStatement.CurrentDisk(parseIncarnation(incarnation));
+          case RecoveryStatement.OnlyProcess(String incarnation) ->
+              new OperatorStatement.OnlyProcess(parseIncarnation(incarnation));
           case RecoveryStatement.NewCluster(String incarnation) ->
               new OperatorStatement.NewGroup(parseIncarnation(incarnation));
           case RecoveryStatement.CurrentTime(Instant time) ->

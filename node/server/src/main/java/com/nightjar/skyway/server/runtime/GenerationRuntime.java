@@ -60,6 +60,7 @@ final class GenerationRuntime {
   private final DataDirectory dataDirectory;
   private final StoreRepair storeRepair;
   private final StartHeartbeat startHeartbeat;
+  private final MachineMarkerFile machineMarker = new MachineMarkerFile();
   private final LoadedReplica replica;
   private final WorkerThreads workers;
   private final ProtocolLoop protocolLoop;
@@ -111,6 +112,8 @@ final class GenerationRuntime {
     for (Map.Entry<Integer, DiskPlanStore> entry : replica.storesByPartition().entrySet()) {
       origin.checkStore(entry.getKey(), entry.getValue());
     }
+    configs.openMachineMarker(machineMarker, layout);
+    replica.sequencer().setMachineMarker(machineMarker);
     workers = new WorkerThreads(config, replica, failure, scheduler);
     protocolLoop = new ProtocolLoop(replica, config.flushIntervalMicros(), failure, scheduler);
     bulkLoop =
@@ -350,6 +353,7 @@ final class GenerationRuntime {
     protocolLoop.stopTask();
     workers.stopTasks();
     bulkLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS).await();
+    machineMarker.close();
     if (!failure.hasFailed()) {
       try (dataDirectory) {
         replica.closeFiles();

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.runtime;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -7,9 +8,11 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The directories in which all nodes of one user on one machine keep small files. */
@@ -35,6 +38,27 @@ final class MachineFiles {
   /** Returns the clock that all processes of one boot share. */
   static long readMonotonicMicros() {
     return System.nanoTime() / 1_000;
+  }
+
+  /** Returns what tells this machine from most clones: its id and its network cards' addresses. */
+  static String readMachineIdentity() {
+    Stream<Path> addressFiles =
+        Stream.ofNullable(new File("/sys/class/net").listFiles())
+            .flatMap(Arrays::stream)
+            .filter(link -> new File(link, "device").exists())
+            .map(link -> link.toPath().resolve("address"));
+    return Stream.concat(Stream.of(Path.of("/etc/machine-id")), addressFiles)
+        .map(MachineFiles::readOptionalFile)
+        .sorted()
+        .collect(Collectors.joining());
+  }
+
+  private static String readOptionalFile(Path file) {
+    try {
+      return Files.readString(file);
+    } catch (IOException _) {
+      return "";
+    }
   }
 
   static boolean isInMemory(Path directory) throws IOException {

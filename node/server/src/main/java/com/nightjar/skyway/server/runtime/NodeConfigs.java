@@ -17,6 +17,7 @@ import com.nightjar.skyway.server.transport.TransportConfig;
 import com.nightjar.skyway.storage.NodeIdentity;
 import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
 import java.time.Instant;
@@ -85,6 +86,14 @@ final class NodeConfigs {
             : RestartRecordFile.openFile(cluster.getClusterId(), settings.nodeName(), layout.id());
     file.setVoteListener(startMarkers::writeMarkers);
     return file;
+  }
+
+  /** Opens {@code marker}, unless the node has no writable directory besides its data. */
+  void openMachineMarker(MachineMarkerFile marker, Layout layout) throws IOException {
+    if (startMarkers.getWritableDirectory() instanceof Path directory) {
+      String name = cluster.getClusterId() + "-" + settings.nodeName() + "-" + layout.id();
+      marker.openFile(directory.resolve("machine-" + name), MachineFiles.readMachineIdentity());
+    }
   }
 
   private long getFirstStartDeadlineMicros() {

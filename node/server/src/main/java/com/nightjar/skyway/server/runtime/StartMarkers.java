@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -18,7 +19,7 @@ import org.slf4j.LoggerFactory;
 final class StartMarkers {
   private final String fileName;
   private final List<Path> directories = new ArrayList<>();
-  private boolean hasWritableDirectory;
+  private @Nullable Path writableDirectory;
   private boolean hasDurableDirectory;
   private volatile boolean areWritten;
 
@@ -59,12 +60,20 @@ final class StartMarkers {
     try {
       DurableFiles.createDirectory(directory);
       if (Files.isWritable(directory)) {
-        hasWritableDirectory = true;
-        hasDurableDirectory |= !MachineFiles.isInMemory(directory);
+        boolean isDurable = !MachineFiles.isInMemory(directory);
+        if (writableDirectory == null || (isDurable && !hasDurableDirectory)) {
+          writableDirectory = directory;
+        }
+        hasDurableDirectory |= isDurable;
       }
     } catch (IOException _) {
       // limitDeadline accounts for a directory that cannot hold a marker.
     }
+  }
+
+  /** Returns the first writable directory that outlives a reboot, or else the first writable. */
+  @Nullable Path getWritableDirectory() {
+    return writableDirectory;
   }
 
   boolean hasMarker() {
@@ -77,7 +86,7 @@ final class StartMarkers {
    */
   Instant limitDeadline(Instant firstStartDeadline, Instant bootTime) {
     Instant creationTime = firstStartDeadline.minus(ClusterDirectory.FIRST_START_PERIOD);
-    return hasDurableDirectory || (hasWritableDirectory && bootTime.isBefore(creationTime))
+    return hasDurableDirectory || (writableDirectory != null && bootTime.isBefore(creationTime))
         ? firstStartDeadline
         : Instant.EPOCH;
   }

@@ -80,6 +80,7 @@ The two `recovery-model-*.patch` files are separate changes to the C++ model of 
 | | [first-start](first-start.md) | What tells a new cluster from one without its data volumes? |
 | | [pause-fence](pause-fence.md) | What stops the earlier process of a moved node? |
 | | [needless-attestations](needless-attestations.md) | Which waits for an operator can the nodes end themselves? |
+| | [machine-marker](machine-marker.md) | When may half of an even group recover a node? |
 | | [forced-recovery-removal](forced-recovery-removal.md) | What must remain of a deleted recovery, for the data that it wrote? |
 | | [clocks](clocks.md) | How does a cluster survive wrong clocks on a majority? |
 | | [quorum-floor](quorum-floor.md) | What keeps position clocks together, and a majority with a slow disk deciding? |

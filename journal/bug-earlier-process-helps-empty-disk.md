@@ -1,7 +1,7 @@
 # A replaced node's earlier process helped an empty disk to recover
 
 Reports: fixes 1
-Status: partly fixed
+Status: fixed
 
 An independent tester (a model) of this release's fixes found this by reading 0adb4060, and showed it on six real nodes, A to F.
 
@@ -17,18 +17,10 @@ The others in two such recoveries number 2f, among n − 2 members. They meet on
 | restarts beside one voter | 0adb4060, unreleased | Fixed: it needs m voting or resumed members again. |
 | is one of f + 1 continuous members, after n/2 attested members let an empty disk recover | the same | Fixed: it needs m. |
 | was paused for 10 s | 0.4.0 | Fixed from cluster version 6: in an even group it needs those m members too. |
-| keeps voting behind the partition, or pauses for under 10 s | 0.4.0 | **Open.** |
+| keeps voting behind the partition, or pauses for under 10 s | 0.4.0 | Fixed from cluster version 6: step 1 needs m peers on a [new machine](machine-marker.md). |
 
 **Cost.** Of twelve, six resumed nodes and one rebooted node wait for an operator, as in 0.4.0. A paused voter beside only five other voters now waits too.
+A node on a new machine beside exactly six voters waits for a seventh, or for `cluster attest`.
 
-**Open.** B, E, F and the earlier process see exactly what they see when B loses its disk while C and D are down, and the manual promises that B then recovers. The same holds for step 1.
-
-| option | assessment |
-|---|---|
-| A recovery in an even group needs m voters, or proxies | Safe. With five of twelve regions silent, a reboot would need `attest`, and a lost disk `salvage`. Not built. |
-| A voter without a majority stops counting after a timeout, which a recovery waits out | Both recoveries are alike, so the second would always find its voters expired. Reasoned. |
-| Only a node that `reconfigure addresses` has moved needs m voters | It would cover planned moves, but no replacement at the same address. Not built. |
-| With only n/2 voters, a node recovers only on the machine that ran its last incarnation, as a marker outside its data directory would show | That machine cannot also run the earlier process, so step 1 waits, while a reboot or a lost disk does not. It needs no message. A cloned machine would still pass. Reasoned, not built; the most promising. |
-
-**Tests.** `ReplacementSchedule` generates the first and third rows, and `MoveSchedule` the second. Each failed with 6 and 12 members before its fix.
-`RandomFaultTest.losesEntryOnlyInEvenGroupIfEarlierProcessStillVotes` expects the last row.
+**Tests.** `ReplacementSchedule` generates the first, third and fourth rows, and `MoveSchedule` the second. Each failed with 6 and 12 members before its fix.
+`MachineTest` has the cases that must still recover, and `test_half_of_group_recovers_node_only_if_earlier_process_has_stopped` runs real nodes.

@@ -20,6 +20,8 @@ These are the lasting-fault runs of seeds 70000001 to 70002000. A seed with seve
 The second run had other changes too, so a seed's two schedules differ. One of its 19 failed as a [false alarm](bug-progress-checker-false-alarms.md), and all other seeds passed.
 `skyway simulate` prints these counts as `runs_attested_for_REASON`. The check derives the reason from the true history, and fails a seed that waits without one.
 
+A [new machine](machine-marker.md) has since become a further reason.
+
 ## Options
 
 A member with a valid restart record has forgotten nothing. It must not vote only if another machine has replaced it. A majority of voting or resumed members rules out an ordinary recovery, as before. The options concern an attestation.

@@ -114,6 +114,31 @@ def test_connected_majority_decides_without_operator(cause_fault, timeout_second
         )
 
 
+@pytest.mark.slow
+def test_half_of_group_recovers_node_only_if_earlier_process_has_stopped():
+    """One of four regions is silent. A copy of the node's cluster directory stands for a new machine."""
+    with create_small_cluster(region_count=4, has_proxies=True) as cluster:
+        majority = [NODE_A, NODE_B, NODE_C]
+        plan = cluster.submit_plan(create_indexed_flight("before", 0))
+        cluster.isolate_node("region3-0")
+        cluster.kill_nodes(NODE_A)
+        cluster.erase_disk(NODE_A)
+        cluster.launch_nodes(NODE_A)
+        assert_majority_decides(cluster, majority, NODE_A, create_indexed_flight("same-machine", 1), 90)
+
+        cluster.kill_nodes(NODE_A)
+        cluster.erase_disk(NODE_A)
+        directory = cluster.get_node_cluster_directory(NODE_A)
+        shutil.copytree(directory.rename(cluster.directory / "earlier-machine"), directory)
+        cluster.launch_nodes(NODE_A)
+        assert poll_until(lambda: "earlier process may still run" in str(cluster.read_health(NODE_A)), 90, 0.5)
+        assert not cluster.poll_until_healthy(NODE_A, timeout_seconds=3)
+
+        assert f"no earlier process of {NODE_A}" in cluster.run_command("cluster", "attest").stdout
+        assert_majority_decides(cluster, majority, NODE_A, create_indexed_flight("new-machine", 2), 90)
+        assert cluster.read_plan(plan["id"], node=NODE_A)["status"] == "admitted"
+
+
 def test_full_restart_resumes_with_one_broken_link():
     with Cluster() as cluster:
         cluster.submit_plan(create_indexed_flight("before", 0))

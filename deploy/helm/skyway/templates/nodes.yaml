@@ -102,7 +102,7 @@ spec:
                   items:
                     - {key: node.crt, path: nodes/{{ $node.name }}/node.crt}
                     - {key: node.key, path: nodes/{{ $node.name }}/node.key}
-        # The restart record outlives a container. A new pod counts as a reboot.
+        # The restart record and the machine marker outlive a container. A new pod counts as a new machine.
         - {name: memory, emptyDir: {medium: Memory, sizeLimit: 64Mi}}
         - {name: home, emptyDir: {}}
         - {name: tmp, emptyDir: {}}

@@ -21,7 +21,9 @@ record GroupRecovery(String name, List<NodeRecovery> answers, List<Topology.Node
     return !meetsEveryMajority(RecoveryAnswer::voting) || !listNewMachines().isEmpty();
   }
 
-  /** Returns the nodes that have enough voters, provided that their earlier processes are stopped. */
+  /**
+   * Returns the nodes that have enough voters, provided that their earlier processes are stopped.
+   */
   List<NodeRecovery> listNewMachines() {
     return listNodes(state -> Boolean.TRUE.equals(state.newMachine()));
   }

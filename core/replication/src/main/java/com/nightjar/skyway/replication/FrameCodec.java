@@ -139,7 +139,15 @@ final class FrameCodec {
     }
     boolean isFetchResponse = (flags & FETCH_RESPONSE_FLAG) != 0;
     return new Frame(
-        sequence, isFetchResponse, incarnations, machines, clocks, report, segments, requests, offers);
+        sequence,
+        isFetchResponse,
+        incarnations,
+        machines,
+        clocks,
+        report,
+        segments,
+        requests,
+        offers);
   }
 
   private static long readClock(ByteBuffer input) {

@@ -53,9 +53,9 @@ class BareMajorityTest {
   }
 
   /**
-   * The rejoining members still suspect every stream, and do not yet know that they lag. Live frames
-   * can catch one up during the stall. It then completes a majority without the stalled member, and
-   * only that member's stream may get a surrogate.
+   * The rejoining members still suspect every stream, and do not yet know that they lag. Live
+   * frames can catch one up during the stall. It then completes a majority without the stalled
+   * member, and only that member's stream may get a surrogate.
    */
   @ParameterizedTest
   @ValueSource(longs = {0, 60_000, 120_000})

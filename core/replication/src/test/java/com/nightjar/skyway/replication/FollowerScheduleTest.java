@@ -196,7 +196,7 @@ class FollowerScheduleTest {
             frame.sequence(),
             false,
             frame.incarnations(),
-        frame.machineIncarnations(),
+            frame.machineIncarnations(),
             frame.clocks(),
             frame.report(),
             List.of(),

@@ -13,8 +13,8 @@ import java.util.function.Consumer;
 
 /**
  * A random schedule without an attested disk. Members start on other machines beside the fewest
- * voters, and commit an entry if they recover. Their earlier machines then return beside the voters that were cut off and
- * beside erased members. At most f disks are old or empty.
+ * voters, and commit an entry if they recover. Their earlier machines then return beside the voters
+ * that were cut off and beside erased members. At most f disks are old or empty.
  */
 final class ReplacementSchedule {
   private final SimulatedGroup group;

@@ -88,7 +88,9 @@ final class RecoveryExemptions {
     return Optional.of(Reason.INTERRUPTION_WITHOUT_VOTER).filter(_ -> !canResume);
   }
 
-  /** Returns whether each waiting one of {@code nodes} is on a new machine, and so needs m peers. */
+  /**
+   * Returns whether each waiting one of {@code nodes} is on a new machine, and so needs m peers.
+   */
   boolean areWaitingOnNewMachines(List<SimulatedNode> nodes, int memberCount) {
     List<SimulatedNode> waitingNodes = selectNodes(nodes, node -> !node.isVoting());
     return memberCount % 2 == 0

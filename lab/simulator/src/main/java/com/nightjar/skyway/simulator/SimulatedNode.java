@@ -2,9 +2,9 @@ package com.nightjar.skyway.simulator;
 
 import com.nightjar.skyway.replica.ReplicaService;
 import com.nightjar.skyway.replica.message.SequencerMessage;
+import com.nightjar.skyway.replication.MachineMarker;
 import com.nightjar.skyway.replication.OperatorStatement;
 import com.nightjar.skyway.replication.RecoveryStatus;
-import com.nightjar.skyway.replication.MachineMarker;
 import com.nightjar.skyway.replication.RestartRecord;
 import org.jspecify.annotations.Nullable;
 

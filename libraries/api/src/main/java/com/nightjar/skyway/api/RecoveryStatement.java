@@ -19,7 +19,8 @@ public sealed interface RecoveryStatement {
   record CurrentTime(Instant currentTime) implements RecoveryStatement {}
 
   static RecoveryStatement readStatement(JsonInput input) throws IOException {
-    List<String> fieldNames = List.of("current_disk", "only_process", "new_cluster", "current_time");
+    List<String> fieldNames =
+        List.of("current_disk", "only_process", "new_cluster", "current_time");
     JsonInput.Fields fields = input.startObject(fieldNames);
     if (fields.advanceField()) {
       RecoveryStatement statement =

@@ -1,21 +1,27 @@
-# A slow closure can still close a reopened area
+# A slow closure closed a reopened area
 
 Reports: K9
-Status: partly fixed
+Status: fixed
 
-This is what [the leases](closure-leases.md) leave of [a paused closure's bug](bug-paused-closure-closes-reopened-area.md). It was found by reading, and a test has since shown it.
+This is what [the leases](closure-leases.md) left of [a paused closure's bug](bug-paused-closure-closes-reopened-area.md). It was found by reading.
+An independent tester (a model) then showed it without a pause. A closure above 32 KiB is [sent ahead](bug-large-plan-costs-majority.md), behind other large plans. On a link of 20 Mbit/s, 5 of 18 rounds left a freeze after an admitted reopening.
 
-**Cause.** A request that misses its lease of 250 ms gets one of 1 s, and then of 5 s, for which no reopening waits. If its node pauses in such an attempt while another request closes the area and a user reopens it, the area closes again.
+**Cause.** A request that misses its lease of 250 ms gets one of 1 s, and then of 5 s, for which no reopening waited.
 
-| option | why not |
+A node whose reads lag by some time cannot see a reopening within that time. So either it closes nothing, or the reopening waits as long, or it learns of the request from a saved plan.
+
+| option | assessment |
 |---|---|
 | Only the short lease | A cluster whose reads lag by over 250 ms could close nothing |
-| A reopening waits 5 s after a first closure | Every mistaken closure would last 5 s, for a case that needs lagging reads, a pause, a second request and a reopening within that time |
+| Keep the short lease while a large plan is sent ahead | It leaves the lagging reads |
+| A slow request first files a marker, which the reopening awaits or cancels | The delayed copy then saves a plan, and users see markers whenever the cluster is slow |
+| The request cancels its own freeze afterwards | A newer request may have been confirmed with that freeze |
+| **The reopening waits for the longest lease** | Chosen, and the only one built |
 
-The fault is on the safe side, and the listing shows the freeze. K9's other case is the API's promise: a resend whose session covers a reopening within 2 s of its `as_of` equals a new request in every field, so no fix exists.
+**Fix.** `GET /v1/closures/{id}` reads through 5 s above the closure's first version. It waits on a timer, because a read's own wait ends after 5 s.
 
-`secondAttemptStillClosesAnAreaThatIsReopenedWithinItsLease` expects the bug.
+**Cost.** A reopening in a closure's first 5 s waits for their end; before, it was 250 ms. No closure is slower. The console reads the state of an active closure without that call.
 
-**A second trigger,** which an independent tester (a model) showed on real nodes without a pause. A closure above 32 KiB is [sent ahead](bug-large-plan-costs-majority.md), behind other large plans, and so misses the short lease.
-On a link of 20 Mbit/s beside three or four closures of 950 KB, 5 of 18 rounds left a freeze after an admitted reopening. With 100 cells none of 8 did, nor did any of 7 at ffb87025, so that change probably causes it.
-It stays, because its old bug cost the majority. A retry could keep the short lease while the transfer continues; that was not built.
+**Test.** `ClosureFilingTest.reopeningListsAFreezeThatArrivesAtTheEndOfTheLongestLease` failed without the fix.
+
+K9's other case is the API's promise: a resend whose session covers a reopening within 2 s of its `as_of` equals a new request in every field, so no fix exists.

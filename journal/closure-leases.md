@@ -21,8 +21,8 @@ Only the last was built; the others are reasoned.
 A first version gets no position more than L = 250 ms above its read. A request that missed the version V read below V, so its plan is below V + L or nowhere.
 `GET /v1/closures/{id}`, which every reopening calls, reads through V + L, and so lists that plan too. No clock's accuracy and no length of a pause matters.
 
-A plan that misses its lease is not saved, and its request reads again. Its second and third leases have 1 s and 5 s, and nobody waits for those: a cluster whose reads lag by over 250 ms must still close areas.
-There, a pause in such an attempt can close a reopened area, which is the safe side.
+A plan that misses its lease is not saved, and its request reads again. Its second and third leases have 1 s and 5 s: a cluster whose reads lag by over 250 ms must still close areas.
+At first nobody waited for those, and [that was a bug](bug-slow-closure-closes-reopened-area.md). The reopening now reads through V + 5 s. The figures and rules below are those of the first lease.
 
 ## Who waits
 

@@ -115,8 +115,12 @@ export class ClosureFiling {
     if (this.#unconfirmedAttempt) {
       await this.#sendAttempt(this.#unconfirmedAttempt);
     } else if (this.#entry) {
-      const { plans } = await callApi(`/v1/closures/${this.#entry.id}`);
-      this.#entry = await readPlan(plans.at(-1));
+      const { id } = this.#entry;
+      const entry = await callApi(`/v1/plans/${id}`, { query: { consistency: "latest" } });
+      // The list of a new closure's plans waits for the leases of concurrent requests.
+      this.#entry = entry.active
+        ? entry
+        : await readPlan((await callApi(`/v1/closures/${id}`)).plans.at(-1));
       this.#readError = undefined;
     }
   }

@@ -272,7 +272,7 @@ class RepeatedClosureClusterTest {
     assertThat(getClient().readClosure(firstId).plans()).containsExactly(lastId);
   }
 
-  /** A concurrent request that has missed the freeze gets a position up to 250 ms above it. */
+  /** A concurrent request that has missed the freeze gets a position up to 5 s above it. */
   @Test
   void reopeningFollowsTheLeasesOfConcurrentRequests() {
     PlanAnswer answer = getClient().closeArea(createClosure(0, 3600));
@@ -283,7 +283,7 @@ class RepeatedClosureClusterTest {
     assertThat(Positions.parsePosition("position", clients.submitPlan(cancellation).position()))
         .isGreaterThanOrEqualTo(
             Positions.parsePosition("position", answer.position())
-                + Positions.createPosition(250_000, 0));
+                + Positions.createPosition(5_000_000, 0));
   }
 
   @Test

@@ -46,12 +46,9 @@ final class ClosureFiling {
   /** The wait for all verdicts together. */
   private static final long WAIT_MILLIS = 15_000;
 
-  /**
-   * The leases of successive attempts. Only the first is awaited. The others close the area in a
-   * cluster that is too slow for it.
-   */
+  /** The leases of successive attempts. The later ones close the area in a slow cluster. */
   private static final List<Long> LEASE_MICROS =
-      List.of(ClosureVersion.LEASE_MICROS, 1_000_000L, 5_000_000L);
+      List.of(ClosureVersion.LEASE_MICROS, 1_000_000L, ClosureVersion.MAX_LEASE_MICROS);
 
   private final Airspace airspace;
   private final ReplicaCalls replica;
@@ -199,7 +196,7 @@ final class ClosureFiling {
             version.isActive()
                 && version.hasListedPermits()
                 && version.window().overlapsWindow(freeze.window()))
-        .mapToLong(ClosureVersion::getLeaseEnd)
+        .mapToLong(version -> version.getLeaseEnd(ClosureVersion.LEASE_MICROS))
         .max()
         .orElse(Positions.ORIGIN);
   }

@@ -11,6 +11,7 @@ import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Replacement;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.RequestTime;
@@ -26,6 +27,7 @@ import com.nightjar.skyway.server.request.Workers;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -111,11 +113,28 @@ public final class ClosureService {
         new ClosureVersions(replica, workers.getExecutor(context), closure.plan());
     return versions
         .listVersions(context, position)
-        .thenCompose(listing ->
-            findLastVersion(closure.getId(), listing.versionById()) instanceof ClosureVersion last
-                    && last.getLeaseEnd() > listing.through()
-                ? versions.listVersions(context, last.getLeaseEnd())
-                : CompletableFuture.completedFuture(listing));
+        .thenCompose(listing -> {
+          long leaseEnd =
+              findLastVersion(closure.getId(), listing.versionById()) instanceof ClosureVersion last
+                  ? last.getLeaseEnd(ClosureVersion.MAX_LEASE_MICROS)
+                  : Positions.ORIGIN;
+          return leaseEnd > listing.through()
+              ? awaitClock(context, leaseEnd)
+                  .thenCompose(_ -> versions.listVersions(context, leaseEnd))
+              : CompletableFuture.completedFuture(listing);
+        });
+  }
+
+  /** A read that waited for {@code position} itself could exceed the replica's timeout. */
+  private CompletableFuture<?> awaitClock(RequestContext context, long position) {
+    long delayMicros =
+        Math.clamp(
+            Positions.getMicros(position) - Positions.getMicros(replica.getClockPosition()),
+            0,
+            ClosureVersion.MAX_LEASE_MICROS);
+    return CompletableFuture.runAsync(
+        () -> {},
+        CompletableFuture.delayedExecutor(delayMicros, TimeUnit.MICROSECONDS, context.executor()));
   }
 
   private CompletableFuture<List<PlanId>> selectTargets(

@@ -34,6 +34,9 @@ record ClosureVersion(
   /** A first attempt's first version gets no position more than this above its request's read. */
   static final long LEASE_MICROS = 250_000;
 
+  /** The same for any attempt. */
+  static final long MAX_LEASE_MICROS = 5_000_000;
+
   /** The filing of a version that closed the area or changed its window. */
   record Request(long position, long filedMicros, Window window, Permits permits) {
     /**
@@ -55,7 +58,7 @@ record ClosureVersion(
       return Math.abs(shiftNanos) < MAX_CONCURRENT_SHIFT_NANOS;
     }
 
-    /** Returns the highest position of a first version whose request has missed this one. */
+    /** Returns the highest position of a first attempt that has missed this version. */
     long getLeaseEnd() {
       return position + Positions.createPosition(LEASE_MICROS, 0);
     }
@@ -65,9 +68,10 @@ record ClosureVersion(
     return replacement == null;
   }
 
-  /** Returns the position through which a read has every version that is concurrent with this. */
-  long getLeaseEnd() {
-    return firstRequests.stream().mapToLong(Request::getLeaseEnd).max().orElseThrow();
+  /** Returns the highest position of an attempt with {@code leaseMicros} that missed this chain. */
+  long getLeaseEnd(long leaseMicros) {
+    return firstRequests.stream().mapToLong(Request::position).max().orElseThrow()
+        + Positions.createPosition(leaseMicros, 0);
   }
 
   /** Returns whether the two chains began with concurrent copies of one request. */

@@ -7,10 +7,12 @@ import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Constraint;
+import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.replica.PlanFilter;
 import com.nightjar.skyway.replica.Query;
@@ -125,18 +127,28 @@ class ClosureFilingTest {
     assertThat(readClosure(REQUEST).plans()).containsExactly(computeId(REQUEST));
   }
 
-  /** Expects the known issue slow-closure-closes-reopened-area. */
+  /**
+   * The request has missed two leases. It has read the area just before the other one closed it.
+   */
   @Test
-  void secondAttemptStillClosesAnAreaThatIsReopenedWithinItsLease() throws Exception {
-    replica.runBeforeNextSubmission(() -> {
-      replica.advancePositions(10);
-      replica.runBeforeNextSubmission(() -> {
-        replica.advancePositions(2);
-        replica.runBeforeNextSubmission(() -> closeAndReopenArea(1));
-      });
+  void reopeningListsAFreezeThatArrivesAtTheEndOfTheLongestLease() throws Exception {
+    List<Long> leaseEnds = new CopyOnWriteArrayList<>();
+    replica.interceptSubmissions(submission -> {
+      leaseEnds.add(submission.until());
+      throw new RequestException(ErrorCode.UNAVAILABLE, "the plan got no position in time");
+    });
+    client.sendPost("/v1/closures?as_of=" + Instant.EPOCH, ResponseJson.formatResponse(REQUEST));
+    assertThat(leaseEnds).hasSize(3);
+    replica.interceptSubmissions(_ -> {});
+    replica.savePlan(createClosure(2, 3602));
+    replica.advancePositions(4);
+    replica.interceptQueries((_, bound) -> {
+      if (bound.position() >= leaseEnds.getLast()) {
+        replica.savePlan(REQUEST);
+      }
     });
 
-    assertThat(closeArea(Instant.EPOCH).active()).isTrue();
+    assertThat(readClosure(createClosure(2, 3602)).plans()).contains(computeId(REQUEST));
   }
 
   private ClosureAnswer readClosure(Plan plan) throws Exception {

@@ -91,6 +91,38 @@ final class HealthyShardTest {
     assertThat(ownLookup.receiveMicros - ownLookup.sendMicros).isBetween(500_000L, 1_500_000L);
   }
 
+  /** The node gets the plan's entry 3 s late, and the other shard's vote after a further 0.5 s. */
+  @Test
+  void lookupOfClosureAfterCatchUpHasVersionThatOtherReplicasHaveDecided() {
+    script.connectShards();
+    int nodeIndex = script.cluster.getTopology().getNodeIndex(0, 0);
+    script.cluster.getNetwork().setFilter((_, receiver, _) -> receiver == nodeIndex);
+    script.loop.runFor(SECOND_MICROS);
+    Plan plan = createCrossingFlight(0, DEFERRED_WINDOW);
+    Acknowledgement version = script.submitPlan(script.getNode(0, 1), plan);
+    script.loop.runFor(3 * SECOND_MICROS);
+    script
+        .cluster
+        .getNetwork()
+        .setFilter(
+            (_, receiver, category) -> receiver == nodeIndex && category == MessageCategory.WORKER);
+    script.loop.runFor(2 * SECOND_MICROS / 5);
+    PlanFilter filter =
+        new PlanFilter.ByLabel(plan.operator(), plan.reference(), Zones.getCellZone(cell));
+
+    var lookup =
+        history.runQuery(
+            node,
+            createListing(filter),
+            new ReadBound(version.position(), ReadBound.Mode.UNORDERED));
+    script.loop.runFor(SECOND_MICROS / 10);
+    script.cluster.getNetwork().setFilter((_, _, _) -> false);
+
+    assertThat(script.awaitResult(lookup).value().records())
+        .extracting(PlanRecord::getPosition)
+        .containsExactly(version.position());
+  }
+
   @Test
   void endsListingBelowDeferredCancellationOfListedPlan() {
     PlanId flight = script.submitPlan(node, createCrossingFlight(0, WINDOW)).id();

@@ -25,10 +25,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers, on the read worker, the queries that need only one partition's store. */
 public final class HistoryReader {
-  /** How long a closure's lookup waits for an undecided version, however early that is deferred. */
-  private static final long MAX_VERSION_WAIT = Positions.createPosition(1_000_000, 0);
+  /**
+   * A closure's lookup omits a version that this replica has kept deferred for so long. Its
+   * position does not show that, because a replica that catches up defers attempts that others have
+   * long decided.
+   */
+  private static final long MAX_VERSION_WAIT_MICROS = 1_000_000;
 
   private final DeferredOverlap overlap;
+  private final DelayedPosition omittedPosition = new DelayedPosition(MAX_VERSION_WAIT_MICROS);
   private final int partition;
   private final PlanStore store;
   private final StatusRegistry registry;
@@ -82,6 +87,7 @@ public final class HistoryReader {
   }
 
   public void flushOutput(long nowMicros) {
+    omittedPosition.updatePosition(registry.getProgress(partition).appendPosition(), nowMicros);
     waitingReads.retryReads(nowMicros);
     if (!registry.getProgress(partition).hasFailed()) {
       snapshotSender.sendChunks();
@@ -151,7 +157,7 @@ public final class HistoryReader {
     }
     if (isClosureLookup(read)) {
       return overlap.findExactPosition(
-          listing.filter(), appendPosition - MAX_VERSION_WAIT, appendPosition);
+          listing.filter(), omittedPosition.getPosition(), appendPosition);
     }
     return read.bound().mode() == ReadBound.Mode.UNORDERED
         ? appendPosition

@@ -34,7 +34,7 @@ A reviewer (a model) who wrote none of them read every test, checker and harness
 | file | change | judgement |
 |---|---|---|
 | the verifier's `ListingReader` | It follows `next_after`, and skips plans at or below its range's start. | The cursor follows [a fix](bug-listing-resumes-past-lost-plans.md). **Weaker:** it also skips them without a lost range, so a node that lists a plan at or below `after` at a range's start no longer causes a duplicate. |
-| `ZoneImportTest` | It no longer expects the refusal of two height references. | Right [for closures](bug-sync-judges-files-separately.md), which `ZoneImporterTest` covers. **Weaker:** `LayerConverter.requireOneReference` remains, and no test expects its message. |
+| `ZoneImportTest` | It no longer expects the refusal of two height references. | Right [for closures](bug-sync-judges-files-separately.md), which `ZoneImporterTest` covers. `FlightImportTest` has since got a test of the refusal of a flight. |
 | `ZoneSyncClusterTest` | The zones of the interrupted sync now also grow. | **Narrower:** its assertions are unchanged, but it no longer interrupts an exchange or a renaming of unchanged outlines. The concurrent runs keep those cases. |
 | `SalvageTest` | A bare position above the cut gets `history_lost`. | Changed with [the fix](bug-listing-resumes-past-lost-plans.md). The same page is still required through `next_after`. |
 | `RepeatedClosureClusterTest` | A closure inside a longer equal one is no longer separate. | Changed with [the fix](bug-repeated-closure-leaves-second-freeze.md), and in the changelog. Four new rows require one freeze. |

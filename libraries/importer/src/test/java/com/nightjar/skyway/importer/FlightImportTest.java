@@ -123,6 +123,24 @@ class FlightImportTest {
   }
 
   @Test
+  void refusesAFlightInAFileWithTwoHeightReferences() throws IOException {
+    setRouteOptions();
+    fixture.groundMeters = 500.0;
+    String file =
+        """
+        {"type": "FeatureCollection", "features": [%s,
+          {"type": "Feature", "properties": {"identifier": "a", "type": "PROHIBITED"}, "geometry":
+            {"type": "Polygon", "coordinates": [[[8.6, 47.4], [8.601, 47.4], [8.6, 47.401], [8.6, 47.4]]],
+             "layer": {"upper": 560, "upperReference": "%s", "lower": 0, "lowerReference": "AGL", "uom": "m"}}}]}
+        """;
+    String route = ROUTE.replace("47.4]", "47.4, 540]");
+
+    assertThat(fixture.importText(file.formatted(route, "WGS84"))).hasSize(2);
+    assertThatThrownBy(() -> fixture.importText(file.formatted(route, "AMSL")))
+        .hasMessageContaining("heights above both mean sea level and the WGS84 ellipsoid");
+  }
+
+  @Test
   void keepsIdenticalRoutesAsSeparatePlans() throws IOException {
     setRouteOptions();
     assertThat(

@@ -6,6 +6,7 @@ Status: open
 Both are [limits of trusting a request](bug-amendment-trusts-stated-progress.md). Nothing was built; these are the reasons.
 
 **The delay.** A drone that is late on the ground and one in the air send the same requests, including the one for a clearance. The first needs its route freed and booked later, and the second needs it kept. So no rule is right for both.
+The manual of 0.4.0 also promises that such a delay "frees the route until the new take-off", so every option that keeps the route breaks a program that relies on it.
 
 | option | why not |
 |---|---|

@@ -1,7 +1,7 @@
 # A revocation or cancellation reaches only one activation of a zone
 
 Reports: v6 tools 6
-Status: partly fixed
+Status: fixed
 
 An independent tester (a model) granted a permit by a closure's id. A sync added a second activation, and copied the permit. `permit ID --revoke` then exited with 0, but the operator's flight in that activation was admitted.
 The same happened with a part's reference after the publisher had only reordered the file. `cancel --reference` reopened only the first part.
@@ -15,5 +15,10 @@ The Java client's `changePermits` still changes only the closure that it names: 
 
 **Retest.** A second tester read that a revocation during a sync missed the new part, which gets its permits last. The command now replaces such a part by an equal plan, so the sync's grant is excluded. That part then lacks the other operators' permits too. The test is `revocationDuringASyncReachesTheNewActivation`.
 
-**Still open.** Before `cluster finalize`, a further activation is named `#2 NAME`, which the command does not take for a part. It could also revoke in numbered closures with the same name and outline; that was not built.
-`revocationStillMissesANumberedActivationBeforeTheFinalization` expects the bug.
+**Before `cluster finalize`,** a further activation is named `#2 NAME`, like another zone with that name. The command now also revokes in the closures that have the same unnumbered name and share an outline, as the sync groups them.
+Giving a numbered part no permits was rejected, because the zone would lose them at each new activation.
+
+**A race beside it,** found by reading that path. A sync confirmed a new part's permits only by renaming its siblings. Without a renaming, as always before the finalization, a revocation after the sync's read was undone in the new part.
+The sync now adds the new part, then renews each sibling, and then grants. So a revocation either excludes a renewal, or lists the new part. It costs one plan for each unchanged sibling.
+
+The tests are `revocationReachesNumberedActivationsAndNoNamesake`, `revocationDuringASyncReachesTheNewActivation` at each plan and both versions, and `ZoneSweepTest`.

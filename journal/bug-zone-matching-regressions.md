@@ -28,6 +28,6 @@ showed the bugs, and pass now. Report 2 has only its script, because it needs an
 | A permit for only one of two activations passes to the next, if both have ended. In the other order, `binds_emergencies` vanishes without a warning | Fixed. Such a closure is *uncertain*: it causes the warning and passes on only `binds_emergencies`. `permitOfOneEndedActivationDoesNotPassToTheNext` |
 | An ended zone loses its permits and `binds_emergencies` without a warning once another zone has its row number | Fixed in the same way. Keeping its exemptions was rejected, since a revocation by that reference would have missed it. `endedZoneWarnsAfterAnotherZoneHasTakenItsRow` |
 | A `#2 NAME` with the same outline, which 0.4.0 added after a grant, gets the permit | Fixed: a closure with an order number keeps its own permits. `numberedClosureOfTheEarlierReleaseGetsNoPermits` |
-| A held older sync can cancel a zone that a later one left unchanged | [Open](bug-unchanged-sync-leaves-no-record.md) |
+| A held older sync can cancel a zone that a later one left unchanged | [Partly fixed](bug-unchanged-sync-leaves-no-record.md) |
 
 By reading, an archive also ends the permits of an ended zone, because it removes the only plan that has them. The manual now says so.

@@ -57,4 +57,6 @@ Only the last was built; the others are reasoned.
 `ClosureSweepTest` runs 50 random steps for each seed against a model: syncs of shuffled, renamed, resized, repeated, removed and invalid zones with six kinds of labels; permits; cancellations; closures and extensions; and late copies.
 40 seeds passed; CI runs two. The model accepts fewer permits wherever the match is ambiguous, so `ZoneIdentityClusterTest` has those cases.
 
+`ZoneSweepTest` runs the commands on zones with up to three activations, before and after the finalization: syncs, invalid zones with and without a larger namesake, grants, revocations by any part, and repeated cancellations.
+
 Release 0.4.0 synchronized 1,200 zones, of which 900 had no unique name, and four got permits. The new command then synchronized the shuffled file at those nodes: it renamed the 900, and every cell kept its closure and permits.

@@ -17,11 +17,12 @@ import com.nightjar.skyway.model.References;
 import com.nightjar.skyway.model.RequestException;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -72,13 +73,13 @@ public final class PermitCommand implements Callable<Integer> {
     int exitCode = CommandLine.ExitCode.OK;
     try (SkywayClient client = connection.openClient()) {
       List<PlanId> ids = selector.listClosureIds(client, connection);
-      Set<Zone> zones = revokedOperators.isEmpty() ? Set.of() : readZones(client, ids);
+      Collection<Plan> zones = revokedOperators.isEmpty() ? List.of() : readZones(client, ids);
       for (PlanId id : ids) {
         exitCode = Math.max(exitCode, changePermits(client, id, this::editPermits));
       }
       // A sync copies a permit to its zone's new parts, so a revocation has to reach them all.
-      for (Zone zone : zones) {
-        List<ListedPlan> parts = PlanSelector.findClosures(client, zone.owner(), zone.reference());
+      for (Plan zone : zones) {
+        List<ListedPlan> parts = ZoneClosures.listParts(client, zone);
         for (ListedPlan part : parts) {
           if (exitCode == CommandLine.ExitCode.OK
               && (exemptsRevokedOperator(part)
@@ -91,17 +92,19 @@ public final class PermitCommand implements Callable<Integer> {
     return exitCode;
   }
 
-  private static Set<Zone> readZones(SkywayClient client, List<PlanId> ids) {
-    Set<Zone> zones = new LinkedHashSet<>();
+  /** Returns one closure of each zone among {@code ids}. */
+  private static Collection<Plan> readZones(SkywayClient client, List<PlanId> ids) {
+    Map<Zone, Plan> closureByZone = new LinkedHashMap<>();
     for (PlanId id : ids) {
       PlanAnswer named = client.readPlan(id);
       PlanAnswer current = named.current() == null ? named : client.readPlan(named.current());
       if (current.plan() instanceof Plan plan
           && plan.reference().startsWith(ZoneSync.REFERENCE_PREFIX)) {
-        zones.add(new Zone(plan.operator(), References.removePartNumber(plan.reference())));
+        closureByZone.putIfAbsent(
+            new Zone(plan.operator(), References.removePartNumber(plan.reference())), plan);
       }
     }
-    return zones;
+    return closureByZone.values();
   }
 
   private boolean exemptsRevokedOperator(ListedPlan part) {

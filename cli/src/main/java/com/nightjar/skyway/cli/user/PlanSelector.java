@@ -125,12 +125,22 @@ final class PlanSelector {
     return closureIds;
   }
 
-  /** Like {@link #readPlans}, but the reference of a zone names all its unreplaced parts. */
+  /**
+   * Like {@link #readPlans}, but the reference of a zone names all its unreplaced parts, or else
+   * those that were replaced last.
+   */
   List<PlanAnswer> readPlansOrParts(SkywayClient client, ConnectionOptions connection) {
+    if (!parseIds().isEmpty()
+        || reference == null
+        || !reference.startsWith(ZoneSync.REFERENCE_PREFIX)) {
+      return readPlans(client, connection);
+    }
+    String owner = getOwner(connection);
+    List<ListedPlan> unreplaced = findClosures(client, owner, reference);
     List<ListedPlan> parts =
-        parseIds().isEmpty() && reference != null && reference.startsWith(ZoneSync.REFERENCE_PREFIX)
-            ? findClosures(client, getOwner(connection), reference)
-            : List.of();
+        unreplaced.isEmpty()
+            ? ZoneClosures.listLastReplacedParts(client, owner, reference)
+            : unreplaced;
     return parts.stream().allMatch(part -> part.reference().equals(reference))
         ? readPlans(client, connection)
         : parts.stream().map(part -> client.readPlan(part.id())).toList();

@@ -73,19 +73,19 @@ final class ZoneSyncCommand implements Callable<Integer> {
       ZoneImporter importer =
           new ZoneImporter(client.getAirspace(), zoneOptions.createOptions(), asOf);
       ZoneSync sync = client.prepareZoneSync(operator, source, importZones(importer), asOf);
-      sync.listWarnings().forEach(output::printWarning);
-      String defect = sync.findDefect(importer.countZoneErrors(), maxCancellationCount);
+      ZoneSync.Defect defect = sync.findDefect(importer.listErrorLabels(), maxCancellationCount);
+      sync.listWarnings(defect).forEach(output::printWarning);
       if (isDryRun) {
         sync.listChanges().forEach(change -> printChange(change, null));
       } else if (defect == null) {
         sync.applyChanges(this::printChange);
       } else {
-        sync.closeZones(this::printChange);
+        sync.closeZones(defect, this::printChange);
       }
       output.printWarning(
           "%d zone(s), %d difference(s)".formatted(sync.getZoneCount(), sync.listChanges().size()));
       if (defect != null) {
-        throw RequestException.createInvalid("nothing is reopened, because %s", defect);
+        throw RequestException.createInvalid("nothing is reopened, because %s", defect.message());
       }
       return CommandLine.ExitCode.OK;
     }

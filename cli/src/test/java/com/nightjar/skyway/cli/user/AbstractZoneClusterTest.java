@@ -30,9 +30,10 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 
 /**
- * A new source for each test. A file is written as words of the form {@code name:id:start:end}. A
- * state has a letter for each unit: {@code P} has {@link #PERMITS}, {@code B} only binds
- * emergencies, {@code x} is closed without either, and {@code .} is open.
+ * A new source for each test. A file is written as words of the form {@code name:id:start:end}, or
+ * {@code name:id} for an invalid zone. A state has a letter for each unit: {@code P} has {@link
+ * #PERMITS}, {@code B} only binds emergencies, {@code x} is closed without either, and {@code .} is
+ * open.
  */
 abstract class AbstractZoneClusterTest extends AbstractFlightClusterTest {
   static final Permits PERMITS = new Permits(List.of("acme"), true);
@@ -72,15 +73,26 @@ abstract class AbstractZoneClusterTest extends AbstractFlightClusterTest {
   }
 
   SubmissionProxy createVersion5Proxy() {
+    return createVersionProxy(5, _ -> {});
+  }
+
+  SubmissionProxy createVersionProxy(int clusterVersion, Consumer<Plan> beforeSubmission) {
     return createProxy(
-        "/v1/status", answer -> answer.withObjectProperty("cluster_version").put("active", 5));
+        "/v1/status",
+        answer -> answer.withObjectProperty("cluster_version").put("active", clusterVersion),
+        beforeSubmission);
   }
 
   SubmissionProxy createProxy(String path, Consumer<ObjectNode> editAnswer) {
+    return createProxy(path, editAnswer, _ -> {});
+  }
+
+  private SubmissionProxy createProxy(
+      String path, Consumer<ObjectNode> editAnswer, Consumer<Plan> beforeSubmission) {
     return new SubmissionProxy(
         source.client(),
         cluster.cluster.getTopology().nodes().getFirst(),
-        _ -> {},
+        beforeSubmission,
         (target, answer) -> {
           if (target.equals(path)) {
             editAnswer.accept((ObjectNode) answer);
@@ -121,17 +133,27 @@ abstract class AbstractZoneClusterTest extends AbstractFlightClusterTest {
         "zones", "sync", cluster.writeFile(file), "--operator=" + source.operator(), "--source=ch");
   }
 
+  CommandResult runAsSource(String... arguments) throws IOException {
+    return clients
+        .createProxy(source.operator(), _ -> {})
+        .runCommand(
+            Stream.concat(Stream.of(arguments), Stream.of("--operator=" + source.operator()))
+                .toArray(String[]::new));
+  }
+
   static List<Map<String, Object>> parseFile(String words) {
     return Stream.of(words.split(" "))
         .map(word -> word.split(":", -1))
         .map(fields ->
             fields.length == 1
                 ? ZoneSource.INVALID_ZONE
-                : createZone(
-                    fields[0].replace('_', ' '),
-                    fields[1],
-                    Integer.parseInt(fields[2]),
-                    Integer.parseInt(fields[3])))
+                : fields.length == 2
+                    ? ZoneSource.invalidateZone(createZone(fields[0], fields[1], 0, 1))
+                    : createZone(
+                        fields[0].replace('_', ' '),
+                        fields[1],
+                        Integer.parseInt(fields[2]),
+                        Integer.parseInt(fields[3])))
         .toList();
   }
 }

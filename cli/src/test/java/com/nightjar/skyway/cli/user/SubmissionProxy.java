@@ -7,6 +7,7 @@ import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.api.PlanReader;
 import com.nightjar.skyway.api.ResponseJson;
 import com.nightjar.skyway.cli.CommandResult;
+import com.nightjar.skyway.client.ClientConfig;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.Amendments;
 import com.nightjar.skyway.model.ErrorCode;
@@ -20,6 +21,7 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -48,13 +50,7 @@ record SubmissionProxy(
   }
 
   CommandResult runCommand(String... arguments) throws IOException {
-    HttpServer server =
-        HttpServer.create(
-            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-            0,
-            "/",
-            this::forwardRequest);
-    server.start();
+    HttpServer server = startServer();
     try {
       return CommandResult.runCommand(
           Stream.concat(
@@ -67,6 +63,28 @@ record SubmissionProxy(
     } finally {
       server.stop(0);
     }
+  }
+
+  void runClient(Consumer<SkywayClient> calls) throws IOException {
+    HttpServer server = startServer();
+    URI endpoint = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+    try (SkywayClient proxyClient =
+        SkywayClient.connect(ClientConfig.of(List.of(endpoint)).withDiscovery(false))) {
+      calls.accept(proxyClient);
+    } finally {
+      server.stop(0);
+    }
+  }
+
+  private HttpServer startServer() throws IOException {
+    HttpServer server =
+        HttpServer.create(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            0,
+            "/",
+            this::forwardRequest);
+    server.start();
+    return server;
   }
 
   private void forwardRequest(HttpExchange exchange) throws IOException {

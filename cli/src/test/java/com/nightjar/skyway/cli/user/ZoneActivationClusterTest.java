@@ -12,30 +12,38 @@ import com.nightjar.skyway.model.PlanId;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.Stream;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Zones with several activations, each of which is a closure of its own. */
 class ZoneActivationClusterTest extends AbstractZoneClusterTest {
-  /** Expects the known issue revocation-misses-part-of-zone. */
-  @Test
-  void revocationStillMissesANumberedActivationBeforeTheFinalization() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "#2 a"})
+  void revocationReachesNumberedActivationsAndNoNamesake(String name) throws IOException {
     Instant tomorrow = Instant.now().plusSeconds(86_400);
-    List<Map<String, Object>> file = createActivations(tomorrow);
-    runSync(createVersion5Proxy(), file.subList(0, 1));
+    List<Map<String, Object>> file = new ArrayList<>(createActivations(tomorrow));
+    Map<String, Object> namesake = createZone("a", "", 1, 2);
+    file.add(namesake);
+    runSync(createVersion5Proxy(), List.of(file.getFirst(), namesake));
     source.changePermits(0, _ -> PERMITS);
+    source.changePermits(1, _ -> PERMITS);
     runSync(createVersion5Proxy(), file);
-
-    assertThat(runAsSource("permit", "--reference=zones/ch/a", "--revoke=acme").exitCode())
-        .isZero();
-
     assertThat(ZoneSource.findPermits(source.listPlans(), 0, tomorrow.plusSeconds(900)))
         .isEqualTo(PERMITS);
+
+    CommandResult result = runAsSource("permit", "--reference=zones/ch/" + name, "--revoke=acme");
+
+    assertThat(result.exitCode()).as("%s", result).isZero();
+    assertThat(readState()).isEqualTo("BP......");
+    assertThat(ZoneSource.findPermits(source.listPlans(), 0, tomorrow.plusSeconds(900)))
+        .isEqualTo(new Permits(List.of(), true));
   }
 
   @Test
@@ -119,13 +127,20 @@ class ZoneActivationClusterTest extends AbstractZoneClusterTest {
     assertThat(source.listClosures(0, tomorrow.plusSeconds(900))).isEmpty();
   }
 
-  /** Expects the known issue repeated-cancellation-of-zone-fails. */
-  @Test
-  void repeatedCancellationOfSeveralActivationsStillFails() throws IOException {
-    source.syncZones(createActivations(Instant.now().plusSeconds(86_400)));
-    assertThat(runAsSource("cancel", "--reference=zones/ch/a").exitCode()).isZero();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repeatedCancellationOfSeveralActivationsSavesNothing(boolean hadOneActivation)
+      throws IOException {
+    List<Map<String, Object>> file = createActivations(Instant.now().plusSeconds(86_400));
+    source.syncZones(hadOneActivation ? file.subList(0, 1) : file);
+    source.syncZones(file);
+    CommandResult first = runAsSource("cancel", "--reference=zones/ch/a");
 
-    assertThat(runAsSource("cancel", "--reference=zones/ch/a").exitCode()).isOne();
+    CommandResult second = runAsSource("cancel", "--reference=zones/ch/a");
+
+    assertThat(second.exitCode()).as("%s", second).isZero();
+    assertThat(second).isEqualTo(first);
+    assertThat(source.listPlans()).hasSize(1);
   }
 
   @Test
@@ -136,30 +151,33 @@ class ZoneActivationClusterTest extends AbstractZoneClusterTest {
     assertThat(source.syncZones(file.reversed()).changes()).isEmpty();
   }
 
-  @Test
-  void revocationDuringASyncReachesTheNewActivation() throws IOException {
+  /** The revocation precedes the sync's plan with {@code planIndex}. */
+  @ParameterizedTest
+  @CsvSource({"5, 0", "5, 1", "5, 2", "6, 0", "6, 1", "6, 2"})
+  void revocationDuringASyncReachesTheNewActivation(int clusterVersion, int planIndex)
+      throws IOException {
     Instant tomorrow = Instant.now().plusSeconds(86_400);
     List<Map<String, Object>> file = createActivations(tomorrow);
     source.syncZones(file.subList(0, 1));
     source.changePermits(0, _ -> PERMITS);
-    AtomicBoolean isRevoked = new AtomicBoolean();
+    AtomicInteger planCount = new AtomicInteger();
 
     runSync(
-        file,
-        plan -> {
-          if (plan.reference().endsWith("(2/2)")
-              && !plan.replaces().isEmpty()
-              && !isRevoked.getAndSet(true)) {
-            assertThatNoException()
-                .isThrownBy(() ->
-                    assertThat(
-                            runAsSource("permit", "--reference=zones/ch/a", "--revoke=acme")
-                                .exitCode())
-                        .isZero());
-          }
-        });
+        createVersionProxy(
+            clusterVersion,
+            _ -> {
+              if (planCount.getAndIncrement() == planIndex) {
+                assertThatNoException()
+                    .isThrownBy(() ->
+                        assertThat(
+                                runAsSource("permit", "--reference=zones/ch/a", "--revoke=acme")
+                                    .exitCode())
+                            .isZero());
+              }
+            }),
+        file);
 
-    assertThat(isRevoked).isTrue();
+    assertThat(planCount).hasValueGreaterThan(planIndex);
     assertThat(ZoneSource.findPermits(source.listPlans(), 0, tomorrow.plusSeconds(900)))
         .isEqualTo(new Permits(List.of(), true));
   }
@@ -182,13 +200,5 @@ class ZoneActivationClusterTest extends AbstractZoneClusterTest {
     return List.of(
         createZone("a", "", 0, 1, Map.of("end_time", firstEnd)),
         createZone("a", "", 0, 1, Map.of("start_time", firstEnd.plusSeconds(600))));
-  }
-
-  private CommandResult runAsSource(String... arguments) throws IOException {
-    return clients
-        .createProxy(source.operator(), _ -> {})
-        .runCommand(
-            Stream.concat(Stream.of(arguments), Stream.of("--operator=" + source.operator()))
-                .toArray(String[]::new));
   }
 }

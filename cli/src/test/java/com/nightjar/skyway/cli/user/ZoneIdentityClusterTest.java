@@ -3,9 +3,12 @@ package com.nightjar.skyway.cli.user;
 import static com.nightjar.skyway.cli.user.ZoneSource.createZone;
 import static com.nightjar.skyway.cli.user.ZoneSource.listActions;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.nightjar.skyway.api.ListedPlan;
+import com.nightjar.skyway.api.ResponseJson;
+import com.nightjar.skyway.api.ZoneSync;
 import com.nightjar.skyway.api.ZoneSyncAnswer;
 import com.nightjar.skyway.cli.CommandResult;
 import com.nightjar.skyway.model.Closures;
@@ -339,15 +342,114 @@ class ZoneIdentityClusterTest extends AbstractZoneClusterTest {
     assertThat(readState()).isEqualTo(".BB.....");
   }
 
-  /** Expects the known issue invalid-zone-gives-permit-to-neighbor. */
+  /** The zone over unit 2 has the permits. The third file corrects the second. */
+  @ParameterizedTest(name = "{0}")
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          namesake       | a:in:2:3      | a:in a:out:0:5 | BBBBB... | a:in:2:3 a:out:0:5 | BBBBB...
+          without ids    | a::2:3        | a: a::0:5      | BBBBB... | a::2:3 a::0:5      | BBBBB...
+          shifted row    | :1:2:3        | :1:0:5 :2      | BBBBB... | :1:0:5 :2:2:3      | BBBBB...
+          exchanged name | a::2:3 b::0:6 | b: a::0:5      | BBBBBx.. | b::2:3 a::0:5      | BBBBB...
+          other zone     | a::2:3        | b: a::0:5      | PPPPP... | b::6:7 a::0:5      | PPPPP.x.
+          own activation | a::2:3        | a: a::0:5      | BBBBB... | a::0:5             | PPPPP...
+          """)
+  void permitOfAnInvalidZonePassesToNoZoneAroundIt(
+      String name,
+      String first,
+      String second,
+      String expected,
+      String third,
+      String expectedLast) {
+    source.syncZones(parseFile(first));
+    source.listClosures(2, Instant.now()).stream()
+        .filter(closure -> !closure.reference().endsWith("/b"))
+        .forEach(closure -> source.client().changePermits(closure.id(), _ -> PERMITS));
+
+    ZoneSyncAnswer answer = source.syncZones(parseFile(second));
+
+    assertThat(readState()).isEqualTo(expected);
+    assertThat(answer.warnings().toString().contains("gets no permits"))
+        .isEqualTo(expected.contains("B"));
+    assertThat(source.syncZones(parseFile(second)).changes()).isEmpty();
+    source.syncZones(parseFile(third));
+    assertThat(readState()).isEqualTo(expectedLast);
+  }
+
   @Test
-  void permitOfAnInvalidZoneStillPassesToANamesakeAroundIt() {
-    source.syncZones(parseFile("a:inner:2:3"));
+  void permitPassesToNoLargerZoneWhileAFileIsUnreadable() throws IOException {
+    source.syncZones(parseFile("a:in:2:3"));
     source.changePermits(2, _ -> PERMITS);
+    String file =
+        ResponseJson.MAPPER.writeValueAsString(ZoneSource.createFile(parseFile("a:out:0:5")));
 
-    source.syncZones(parseFile("invalid a:outer:0:5"));
+    CommandResult result =
+        runAsSource(
+            "zones", "sync", cluster.writeFile(file), cluster.writeFile("{"), "--source=ch");
 
-    assertThat(readState()).isEqualTo("PPPPP...");
+    assertThat(result.toString()).contains("gets no permits");
+    assertThat(readState()).isEqualTo("BBBBB...");
+  }
+
+  @Test
+  void permitOfAnInvalidZoneDoesNotPassToAnotherIdWithItsOutline() throws IOException {
+    submitEndedClosure("R-12", PERMITS, -300);
+
+    source.syncZones(parseFile("R-12:old R-12:new:0:1"));
+
+    assertThat(readState()).isEqualTo("B.......");
+  }
+
+  @Test
+  void endedZoneWarnsAfterANamesakeWasAddedWhileItWasInvalid() throws IOException {
+    submitEndedClosure("R-12", PERMITS, -300);
+    source.syncZones(parseFile("R-12:west R-12:east:1:3"));
+
+    ZoneSyncAnswer answer = source.syncZones(parseFile("R-12:west:0:1 R-12:east:1:3"));
+
+    assertThat(readState()).isEqualTo("BBB.....");
+    assertThat(answer.warnings()).anyMatch(warning -> warning.contains("gets no permits"));
+  }
+
+  /** Only one of the two zones has a qualifier. */
+  @ParameterizedTest
+  @CsvSource({
+    "R-12 [west], R-12, R-12:east:3:5",
+    "R-12 [west], R-12, other::6:7",
+    "R-12, R-12 [east], R-12:east:3:4 R-12:far:6:7"
+  })
+  void endedZoneKeepsItsPermitsAfterANamesakeChanges(
+      String reference, String otherReference, String otherFile) throws IOException {
+    submitEndedClosure(reference, PERMITS, -300);
+    Plan namesake = importPlans(parseFile("R-12::3:4")).getFirst();
+    clients.submitPlan(namesake.withReference("zones/ch/" + otherReference));
+    source.changePermits(3, _ -> new Permits(List.of("bolt"), false));
+    source.changePermits(3, _ -> Permits.NONE);
+    source.syncZones(parseFile(otherFile));
+
+    source.syncZones(parseFile("R-12:west:0:1 R-12:east:3:5"));
+
+    assertThat(readState()).startsWith("P..");
+  }
+
+  /** The proxy shows the cluster's time 6 minutes after the sync's start. */
+  @Test
+  void syncThatIsMinutesOldReopensNothing() throws IOException {
+    source.syncZones(parseFile("a::0:1 b::3:4"));
+    Instant asOf = source.readSeparatingTime();
+    SubmissionProxy proxy =
+        createProxy(
+            "/v1/recovery", answer -> answer.put("service_time", asOf.plusSeconds(360).toString()));
+
+    proxy.runClient(client -> {
+      ZoneSync sync = client.prepareZoneSync(source.operator(), "ch", List.of(), asOf);
+      assertThat(sync.findDefect(List.of(), 10).message()).contains("over 5 minutes ago");
+      assertThatThrownBy(() -> sync.applyChanges((_, _) -> {}))
+          .hasMessageContaining("over 5 minutes ago");
+    });
+
+    assertThat(readState()).isEqualTo("x..x....");
   }
 
   @ParameterizedTest

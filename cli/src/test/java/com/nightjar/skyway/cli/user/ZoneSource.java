@@ -57,6 +57,13 @@ record ZoneSource(SkywayClient client, String operator) {
         Map.of("type", "Polygon", "coordinates", new double[][][] {ring}));
   }
 
+  /** Returns {@code zone} with its labels and an unreadable geometry. */
+  static Map<String, Object> invalidateZone(Map<String, Object> zone) {
+    Map<String, Object> invalidZone = new HashMap<>(zone);
+    invalidZone.putAll(INVALID_ZONE);
+    return invalidZone;
+  }
+
   static Map<String, Object> createFile(List<Map<String, Object>> zones) {
     return Map.of("type", "FeatureCollection", "features", zones);
   }

@@ -10,4 +10,7 @@ import java.util.List;
  * @param id the publisher's id, or empty
  * @param plans plans with only freezes and without permits. A zone that is not in force has none
  */
-public record PublishedZone(String label, boolean isNamed, String id, List<Plan> plans) {}
+public record PublishedZone(String label, boolean isNamed, String id, List<Plan> plans) {
+  /** Stands for omitted zones that may have any label, such as those of an unreadable file. */
+  public static final String UNKNOWN_LABEL = "";
+}

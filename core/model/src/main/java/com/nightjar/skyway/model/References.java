@@ -9,6 +9,7 @@ public final class References {
       PlanValidator.MAX_LABEL_LENGTH - " (9999/9999)".length();
 
   private static final Pattern PART_NUMBER = Pattern.compile(" \\((\\d+)/(\\d+)\\)$");
+  private static final Pattern ORDER_NUMBER = Pattern.compile("(?<=^zones/[^/]{1,32}/)(#\\d+ )+");
   private static final String CANCELLATION_SUFFIX = " (cancellation)";
 
   private References() {}
@@ -21,6 +22,11 @@ public final class References {
   /** Inverts {@link #appendPartNumber}. */
   public static String removePartNumber(String reference) {
     return PART_NUMBER.matcher(reference).replaceFirst("");
+  }
+
+  /** Turns {@code zones/SOURCE/#2 NAME}, as release 0.4.0 names a zone, into {@code .../NAME}. */
+  public static String removeOrderNumber(String reference) {
+    return ORDER_NUMBER.matcher(reference).replaceFirst("");
   }
 
   /** Returns a publisher's {@code name} in a form that is no other closure's part. */

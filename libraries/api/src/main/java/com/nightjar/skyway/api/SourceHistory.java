@@ -1,8 +1,10 @@
 package com.nightjar.skyway.api;
 
+import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Closures;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PlanParts;
 import com.nightjar.skyway.model.References;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -15,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BinaryOperator;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -28,6 +31,8 @@ final class SourceHistory {
 
   private final FreezeComparison comparison;
   private final String prefix;
+  private final List<SourceZone> zones;
+  private final Function<PlanId, PlanAnswer> readPlan;
   private final Set<String> fileReferences;
   private final List<StoredClosure> closuresInForce = new ArrayList<>();
   private final Set<String> zonesInForce = new HashSet<>();
@@ -55,8 +60,14 @@ final class SourceHistory {
 
   private final Set<String> numberedReferences = new HashSet<>();
 
-  SourceHistory(String prefix, List<SourceZone> zones, FreezeComparison comparison) {
+  SourceHistory(
+      String prefix,
+      List<SourceZone> zones,
+      FreezeComparison comparison,
+      Function<PlanId, PlanAnswer> readPlan) {
     this.prefix = prefix;
+    this.zones = zones;
+    this.readPlan = readPlan;
     this.comparison = comparison;
     fileReferences = zones.stream().map(zone -> zone.reference).collect(Collectors.toSet());
   }
@@ -73,10 +84,7 @@ final class SourceHistory {
       String zoneReference = findZone(reference);
       lastCancellationByReference.put(reference, listed);
       lastCancellationByReference.put(zoneReference, listed);
-      removeOutdatedParts(
-          listed,
-          ended ->
-              ended.zoneReference.equals(zoneReference) || ended.getLabel().equals(zoneReference));
+      removeOutdatedParts(listed, ended -> ended.zoneReference.equals(zoneReference));
     } else if (Closures.hasOnlyFreezes(plan)) {
       StoredClosure closure = new StoredClosure(listed, findZone(plan.reference()), comparison);
       removeOutdatedParts(listed, ended -> continuesClosure(closure, ended));
@@ -101,14 +109,29 @@ final class SourceHistory {
     lastReplacedByReference.merge(zoneReference, listed, SELECT_LAST_REPLACED);
     String label = SourceZone.QUALIFIER.matcher(zoneReference).replaceFirst("");
     for (StoredClosure ended : endedClosures) {
-      if (ended.getEndSeconds() <= Objects.requireNonNull(listed.replacedAt()).getEpochSecond()
+      if (!uncertainClosures.contains(ended)
+          && ended.getEndSeconds() <= Objects.requireNonNull(listed.replacedAt()).getEpochSecond()
           && ended.listed.position().compareTo(listed.replacedPosition()) < 0
           && (ended.zoneReference.equals(zoneReference)
-              || ended.zoneReference.equals(label)
-              || ended.getLabel().equals(zoneReference))) {
+              || ((ended.zoneReference.equals(label) || ended.getLabel().equals(zoneReference))
+                  && !isOfNamesake(listed, ended)))) {
         uncertainClosures.add(ended);
       }
     }
+  }
+
+  /**
+   * A qualifier comes and goes with a zone's namesakes, so only the cells of {@code replaced} show
+   * its zone. They are read only in the run that has the next activation of {@code ended}.
+   */
+  private boolean isOfNamesake(ListedPlan replaced, StoredClosure ended) {
+    CellSet cells = ended.listCells();
+    return zones.stream()
+            .anyMatch(zone ->
+                zone.label.equals(ended.getLabel()) && zone.listCells().overlapsCells(cells))
+        && readPlan.apply(replaced.id()).plan() instanceof Plan plan
+        && Closures.hasOnlyFreezes(plan)
+        && !PlanParts.listCells(plan).overlapsCells(cells);
   }
 
   /**
@@ -151,6 +174,7 @@ final class SourceHistory {
     return ended.geometry.equals(later.geometry)
         ? uncertainClosures.contains(ended) || ended.getLabel().equals(later.getLabel())
         : ended.zoneReference.equals(later.zoneReference)
+            && !later.plan.replaces().isEmpty()
             && ended.listCells().overlapsCells(later.listCells());
   }
 
@@ -201,6 +225,6 @@ final class SourceHistory {
     }
     return fileReferences.contains(unnumbered)
         ? unnumbered
-        : SourceZone.removeOrderNumber(unnumbered);
+        : References.removeOrderNumber(unnumbered);
   }
 }

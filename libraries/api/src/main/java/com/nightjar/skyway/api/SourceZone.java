@@ -48,7 +48,6 @@ final class SourceZone {
   static final Pattern QUALIFIER = Pattern.compile(" \\[[^\\[]*]$");
 
   private static final Pattern DIGIT = Pattern.compile("\\d");
-  private static final Pattern ORDER_NUMBER = Pattern.compile("(?<=^zones/[^/]{1,32}/)(#\\d+ )+");
 
   /** The parts of one feature have equal terms, and so keep the importer's order. */
   private static final Comparator<Constraint.Terms> PART_ORDER =
@@ -74,20 +73,26 @@ final class SourceZone {
 
   final Kind kind;
   final boolean isNamed;
+
+  /** Its first feature. */
+  final PublishedZone feature;
+
   final List<Plan> parts;
 
   private SourceZone(
       String reference,
       List<String> legacyReferences,
       Kind kind,
-      boolean isNamed,
+      PublishedZone feature,
       List<Plan> parts) {
     this.reference = reference;
     label = QUALIFIER.matcher(reference).replaceFirst("");
     this.legacyReferences = legacyReferences;
-    legacyLabel = removeOrderNumber(References.removePartNumber(legacyReferences.getFirst()));
+    legacyLabel =
+        References.removeOrderNumber(References.removePartNumber(legacyReferences.getFirst()));
     this.kind = kind;
-    this.isNamed = isNamed;
+    this.feature = feature;
+    isNamed = feature.isNamed();
     this.parts = parts;
   }
 
@@ -156,7 +161,7 @@ final class SourceZone {
               reference,
               legacyParts.stream().map(Plan::reference).toList(),
               kind,
-              isNamed,
+              features.getFirst(),
               clusterVersion.compareTo(ClusterVersion.V6) < 0
                   ? legacyParts
                   : createParts(operator, reference, plans)));
@@ -164,9 +169,9 @@ final class SourceZone {
     return result;
   }
 
-  /** Turns the legacy reference {@code zones/SOURCE/#2 NAME} into {@code zones/SOURCE/NAME}. */
-  static String removeOrderNumber(String reference) {
-    return ORDER_NUMBER.matcher(reference).replaceFirst("");
+  /** Returns the {@link #label} of a zone with that {@link PublishedZone#label}. */
+  static String createLabel(String prefix, String publishedLabel) {
+    return createReference(prefix, References.escapePartNumber(publishedLabel));
   }
 
   boolean hasPart(String partReference) {

@@ -6,6 +6,7 @@ import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.Permits;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanParts;
+import com.nightjar.skyway.model.References;
 import java.util.Objects;
 import java.util.Set;
 
@@ -49,7 +50,7 @@ final class StoredClosure {
 
   /** Returns whether only the order of the files separated its legacy reference from another. */
   boolean hasOrderNumber() {
-    return !SourceZone.removeOrderNumber(plan.reference()).equals(plan.reference())
+    return !References.removeOrderNumber(plan.reference()).equals(plan.reference())
         && !plan.reference().startsWith(zoneReference);
   }
 

@@ -105,6 +105,13 @@ final class ZoneMatcher {
         .toList();
   }
 
+  /** Returns whether an unmatched closure with one of {@code labels} is closer to the zone. */
+  boolean hasCloserClosure(StoredClosure closure, SourceZone zone, Set<String> labels) {
+    return streamRivalClosures(closure)
+        .filter(other -> labels.contains(other.getLabel()))
+        .anyMatch(other -> computeSimilarity(other, zone) > computeSimilarity(closure, zone));
+  }
+
   private void matchByReference(BiPredicate<StoredClosure, SourceZone> isMatch) {
     matchClosures(isMatch, /* usesGeometry= */ false);
   }

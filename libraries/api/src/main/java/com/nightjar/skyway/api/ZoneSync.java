@@ -15,7 +15,9 @@ import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.PublishedZone;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.RequestTime;
+import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -55,6 +57,12 @@ public final class ZoneSync {
   private static final int CONCURRENCY = 64;
   private static final int MAX_READ_COUNT = 3;
   private static final int MIN_CANCELLATION_LIMIT = 10;
+
+  /**
+   * An older run reopens nothing. A later run may have confirmed its closures, which leaves no
+   * record.
+   */
+  private static final Duration MAX_REOPENING_AGE = Duration.ofMinutes(5);
 
   /** So many cells fit in a request. */
   private static final int MAX_UNION_CELL_COUNT = 50_000;
@@ -97,6 +105,13 @@ public final class ZoneSync {
   public record Change(Action action, Plan plan) {}
 
   /**
+   * Why a run must reopen nothing.
+   *
+   * @param omittedLabels the {@link PublishedZone#label} of each zone that the files may lack
+   */
+  public record Defect(String message, List<String> omittedLabels) {}
+
+  /**
    * The outdated closures of one cell.
    *
    * @param position the highest of theirs
@@ -130,11 +145,16 @@ public final class ZoneSync {
   private final Supplier<ZoneSync> readAgain;
   private final FreezeComparison comparison;
   private final LaterChanges laterChanges;
+  private final Instant reopeningDeadline;
+  private final String prefix;
+  private final ZoneMatcher matcher;
   private final int zoneCount;
   private final long missingCount;
   private final List<ZonePart> parts = new ArrayList<>();
   private final Set<ZonePart> supersededParts = Collections.newSetFromMap(new IdentityHashMap<>());
   private final Map<ZonePart, List<ZonePart>> siblingsByNewPart = new IdentityHashMap<>();
+  private final Set<ZonePart> confirmingParts = Collections.newSetFromMap(new IdentityHashMap<>());
+  private final Map<SourceZone, List<ZonePart>> partsByZone = new LinkedHashMap<>();
   private final Set<PlanId> storedIds = new HashSet<>();
   private final List<String> warnings = new ArrayList<>();
   private final Long2ObjectHashMap<Removal> removalByCell = new Long2ObjectHashMap<>();
@@ -157,17 +177,19 @@ public final class ZoneSync {
     readAgain = () -> new ZoneSync(service, operator, source, publishedZones, requestTime);
     comparison = new FreezeComparison(service.getAirspace(), service.readServiceTime());
     laterChanges = new LaterChanges(service, requestTime, comparison);
-    String prefix = REFERENCE_PREFIX + source + "/";
+    reopeningDeadline =
+        Instant.EPOCH.plus(requestTime.asOfMicros(), ChronoUnit.MICROS).plus(MAX_REOPENING_AGE);
+    prefix = REFERENCE_PREFIX + source + "/";
     List<SourceZone> zones =
         SourceZone.createZones(
             operator, prefix, publishedZones, comparison, service.readClusterVersion());
     zoneCount = publishedZones.stream().mapToInt(zone -> zone.plans().size()).sum();
-    SourceHistory history = new SourceHistory(prefix, zones, comparison);
+    SourceHistory history = new SourceHistory(prefix, zones, comparison, service::readPlan);
     readPages(after -> service.listUnreplacedPlans(operator, prefix, after), history::addPlan);
     readPages(
         after -> service.listAdmittedPlans(operator, prefix, after), history::addAdmittedPlan);
-    ZoneMatcher matcher = new ZoneMatcher(zones, history, comparison);
-    zones.forEach(zone -> addZone(zone, matcher, history));
+    matcher = new ZoneMatcher(zones, history, comparison);
+    zones.forEach(zone -> addZone(zone, history));
     Map<String, List<StoredClosure>> removedByReference = new LinkedHashMap<>();
     for (StoredClosure closure : matcher.listRemovedClosures()) {
       laterChanges.checkPlan(closure.listed);
@@ -197,31 +219,53 @@ public final class ZoneSync {
   }
 
   /** Names the zones that are closed without permits that they may have had. */
-  public List<String> listWarnings() {
-    return List.copyOf(warnings);
+  public List<String> listWarnings(@Nullable Defect defect) {
+    Set<ZonePart> doubtfulParts =
+        defect == null ? Set.of() : findDoubtfulParts(defect.omittedLabels());
+    return Stream.concat(
+            warnings.stream(),
+            parts.stream()
+                .filter(doubtfulParts::contains)
+                .map(part ->
+                    "\"%s\" gets no permits, because they may belong to a zone that the files lack; correct the files, and check it with skyway permit"
+                        .formatted(part.plan().reference())))
+        .toList();
   }
 
   /**
    * Returns why the files may lack zones that are in force, or null. Such files are for {@link
    * #closeZones}.
    *
-   * @param zoneErrorCount what their import has left open
+   * @param errorLabels the {@link PublishedZone#label} of each error of their import
    * @param maxCancellationCount null for 10, or a quarter of the zones if that is more
    */
-  public @Nullable String findDefect(int zoneErrorCount, @Nullable Integer maxCancellationCount) {
-    if (findLaterChange() instanceof String defect) {
-      return defect;
+  public @Nullable Defect findDefect(
+      List<String> errorLabels, @Nullable Integer maxCancellationCount) {
+    boolean isTruncated =
+        missingCount
+            > Objects.requireNonNullElse(
+                maxCancellationCount, Math.max(MIN_CANCELLATION_LIMIT, zoneCount / 4));
+    List<String> omittedLabels =
+        isTruncated && missingCount > errorLabels.size()
+            ? Stream.concat(errorLabels.stream(), Stream.of(PublishedZone.UNKNOWN_LABEL)).toList()
+            : errorLabels;
+    if (findLaterChange() instanceof String message) {
+      return new Defect(message, omittedLabels);
     }
-    if (zoneErrorCount > 0) {
-      return "%d zone(s), volume(s), page(s) or file(s) are NOT CLOSED".formatted(zoneErrorCount);
+    if (!errorLabels.isEmpty()) {
+      return new Defect(
+          "%d zone(s), volume(s), page(s) or file(s) are NOT CLOSED".formatted(errorLabels.size()),
+          omittedLabels);
     }
-    int limit =
-        Objects.requireNonNullElse(
-            maxCancellationCount, Math.max(MIN_CANCELLATION_LIMIT, zoneCount / 4));
-    return missingCount <= limit
-        ? null
-        : "the files lack %1$d active zone(s); if they are complete, pass --max-cancellations %1$d"
-            .formatted(missingCount);
+    if (isTruncated) {
+      return new Defect(
+          "the files lack %1$d active zone(s); if they are complete, pass --max-cancellations %1$d"
+              .formatted(missingCount),
+          omittedLabels);
+    }
+    return !removalByCell.isEmpty() && service.readServiceTime().isAfter(reopeningDeadline)
+        ? new Defect(describeExpiry(), omittedLabels)
+        : null;
   }
 
   /** Applies every change. {@code onSaved} gets each plan that is admitted, on this thread. */
@@ -231,7 +275,7 @@ public final class ZoneSync {
     }
     repeatAfterLostRace(sync -> {
       if (sync.laterChanges.getChangedReference() instanceof String reference) {
-        sync.submitAdditions(onSaved);
+        sync.submitAdditions(List.of(), onSaved);
         throw createRaceError(reference);
       }
       sync.submitAllChanges(onSaved);
@@ -239,11 +283,12 @@ public final class ZoneSync {
   }
 
   /** Closes the new and changed zones in addition to the active closures, and reopens nothing. */
-  public void closeZones(BiConsumer<Change, SubmitAnswer> onSaved) {
-    repeatAfterLostRace(sync -> sync.submitAdditions(onSaved));
+  public void closeZones(Defect defect, BiConsumer<Change, SubmitAnswer> onSaved) {
+    repeatAfterLostRace(sync -> sync.submitAdditions(defect.omittedLabels(), onSaved));
   }
 
-  private static void readPages(
+  /** Passes the plans of all pages of a listing to {@code onPlan}. */
+  public static void readPages(
       Function<@Nullable String, ListingAnswer> readPage, Consumer<ListedPlan> onPlan) {
     String after = null;
     do {
@@ -275,7 +320,7 @@ public final class ZoneSync {
 
   private void submitAllChanges(BiConsumer<Change, SubmitAnswer> onSaved) {
     Map<ZonePart, PlanId> newIdByPart =
-        submitChanges(this::needsNewerClosure, this::createNewerClosure, onSaved);
+        submitNewPartsFirst(this::needsNewerClosure, this::createNewerClosure, onSaved);
     Function<ZonePart, Change> createReplacement =
         part ->
             part.createChange(
@@ -286,18 +331,45 @@ public final class ZoneSync {
                         ? Stream.of(id)
                         : ZonePart.streamIds(part.equal())));
     submitChanges(
-        part -> !part.isRemoved() && !part.outdated().isEmpty(), createReplacement, onSaved);
+        part -> !part.isRemoved() && !part.outdated().isEmpty(),
+        createReplacement.andThen(this::checkDeadline),
+        onSaved);
     // A new part gets its permits once the replacements of the other parts have confirmed them.
     submitChanges(ZonePart::isNewWithExemptions, createReplacement, onSaved);
     submitChanges(
         ZonePart::isRemoved,
-        part -> part.createChange(Action.CANCEL, ZonePart.streamIds(part.outdated())),
+        part ->
+            checkDeadline(part.createChange(Action.CANCEL, ZonePart.streamIds(part.outdated()))),
         onSaved);
   }
 
-  private void submitAdditions(BiConsumer<Change, SubmitAnswer> onSaved) {
+  private Change checkDeadline(Change reopening) {
+    if (service.readServiceTime().isAfter(reopeningDeadline)) {
+      throw new RequestException(ErrorCode.UNAVAILABLE, describeExpiry());
+    }
+    return reopening;
+  }
+
+  private static String describeExpiry() {
+    return "this sync was first sent over %d minutes ago; if the files are current, start a new sync"
+        .formatted(MAX_REOPENING_AGE.toMinutes());
+  }
+
+  private Set<ZonePart> findDoubtfulParts(List<String> omittedLabels) {
+    OmittedZones omitted = new OmittedZones(omittedLabels, prefix, matcher, comparison);
+    Set<ZonePart> doubtfulParts = Collections.newSetFromMap(new IdentityHashMap<>());
+    partsByZone.forEach((zone, zoneParts) ->
+        zoneParts.stream()
+            .filter(part -> omitted.mayOwnExemptions(zone, part))
+            .forEach(doubtfulParts::add));
+    return doubtfulParts;
+  }
+
+  private void submitAdditions(
+      List<String> omittedLabels, BiConsumer<Change, SubmitAnswer> onSaved) {
+    Set<ZonePart> doubtfulParts = findDoubtfulParts(omittedLabels);
     Map<ZonePart, PlanId> newIdByPart =
-        submitChanges(
+        submitNewPartsFirst(
             part ->
                 !part.isRemoved()
                     && !supersededParts.contains(part)
@@ -305,18 +377,18 @@ public final class ZoneSync {
                         .noneMatch(
                             closure -> comparison.containsFreezes(closure.plan, part.plan())),
             part ->
-                Objects.requireNonNullElseGet(
-                    findUnion(part),
-                    part.hasExemptions() && !part.keepsMostCells(part.ended())
-                        ? part::createAdditionWithoutExemptions
-                        : part::createAddition),
+                doubtfulParts.contains(part)
+                    ? part.createAdditionWithoutExemptions()
+                    : Objects.requireNonNullElseGet(findUnion(part), part::createAddition),
             onSaved);
     // As in a complete run, a new part gets its permits once a replacement has confirmed them.
     Map<ZonePart, Change> confirmationBySibling = new IdentityHashMap<>();
     Set<ZonePart> confirmedParts = Collections.newSetFromMap(new IdentityHashMap<>());
     siblingsByNewPart.forEach((part, siblings) -> {
       for (ZonePart sibling : siblings) {
-        if (findConfirmation(sibling) instanceof Change confirmation) {
+        if (!doubtfulParts.contains(part)
+            && !doubtfulParts.contains(sibling)
+            && findConfirmation(sibling) instanceof Change confirmation) {
           confirmationBySibling.put(sibling, confirmation);
           confirmedParts.add(part);
         }
@@ -348,7 +420,7 @@ public final class ZoneSync {
         : null;
   }
 
-  private void addZone(SourceZone zone, ZoneMatcher matcher, SourceHistory history) {
+  private void addZone(SourceZone zone, SourceHistory history) {
     List<StoredClosure> predecessors = matcher.listPredecessors(zone);
     boolean isCancelled =
         predecessors.size() < zone.parts.size()
@@ -383,8 +455,12 @@ public final class ZoneSync {
         supersededParts.add(part);
       } else if (part.isNewWithExemptions()) {
         siblingsByNewPart.put(part, zoneParts);
+        zoneParts.stream().filter(ZonePart::hasExemptions).forEach(confirmingParts::add);
       }
       addPart(part);
+    }
+    if (!isSuperseded) {
+      partsByZone.put(zone, zoneParts);
     }
   }
 
@@ -422,7 +498,8 @@ public final class ZoneSync {
 
   /** Returns whether {@code part} needs a plan before any outdated closure is removed. */
   private boolean needsNewerClosure(ZonePart part) {
-    if (part.outdated().isEmpty() && (part.equal().size() != 1 || isRenamed(part))) {
+    if (part.outdated().isEmpty()
+        && (part.equal().size() != 1 || isRenamed(part) || confirmingParts.contains(part))) {
       return true;
     }
     // The part's own replacement is atomic, so only other parts' closures count.
@@ -452,6 +529,21 @@ public final class ZoneSync {
             && areas.stream().mapToInt(PlanSize::countTiles).sum() <= PlanSize.MAX_INDEX_ENTRY_COUNT
         ? union
         : null;
+  }
+
+  /**
+   * A revocation either excludes the confirmation of a new part's sibling, or follows it, and then
+   * lists the new part.
+   */
+  private Map<ZonePart, PlanId> submitNewPartsFirst(
+      Predicate<ZonePart> isSelected,
+      Function<ZonePart, Change> createChange,
+      BiConsumer<Change, SubmitAnswer> onSaved) {
+    Map<ZonePart, PlanId> idByPart =
+        submitChanges(isSelected.and(ZonePart::isNewWithExemptions), createChange, onSaved);
+    idByPart.putAll(
+        submitChanges(isSelected.and(part -> !part.isNewWithExemptions()), createChange, onSaved));
+    return idByPart;
   }
 
   /** Returns the id of the plan of each selected part. */

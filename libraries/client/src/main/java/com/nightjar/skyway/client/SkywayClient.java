@@ -455,7 +455,8 @@ public final class SkywayClient implements AutoCloseable {
   }
 
   /** Returns a page without content, which includes the replaced plans. */
-  ListingAnswer listAdmittedPlans(String operator, String referencePrefix, @Nullable String after) {
+  public ListingAnswer listAdmittedPlans(
+      String operator, String referencePrefix, @Nullable String after) {
     return listByPrefix("status=admitted", Consistency.DEFAULT, operator, referencePrefix, after);
   }
 

@@ -93,14 +93,14 @@ final class AreaCover {
       try {
         layerMask = layers.convertClosureVolume(area.name(), volume);
       } catch (RequestException error) {
-        context.rejectZone(area.name(), error);
+        context.rejectZone(area.name(), PlanLabels.createLabel(area), error);
         continue;
       }
       if (layerMask == 0) {
         continue;
       }
       if (cellCover.estimateCellCount(volume.shape()) > CellCover.MAX_CELL_COUNT) {
-        context.rejectZone(area.name(), cellCover.createLimitError());
+        context.rejectZone(area.name(), PlanLabels.createLabel(area), cellCover.createLimitError());
         continue;
       }
       long frozenLayers =

@@ -57,6 +57,11 @@ record GeoJsonFeature(JsonField object, List<JsonField> collections) {
     return object.getField("id").readName(getProperties().getField("id").readName(""));
   }
 
+  /** Returns the label that the feature gets as a plain polygon. */
+  String readLabel() {
+    return PlanLabels.createLabel(readName("area"), readId());
+  }
+
   /** Returns the objects in which the enclosing collections can have attributes. */
   List<JsonField> listInheritedAttributes() {
     return collections.stream()

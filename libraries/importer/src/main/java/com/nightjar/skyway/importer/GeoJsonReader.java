@@ -1,6 +1,7 @@
 package com.nightjar.skyway.importer;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.nightjar.skyway.model.PublishedZone;
 import com.nightjar.skyway.model.RequestException;
 import com.uber.h3core.util.LatLng;
 import java.time.Instant;
@@ -68,7 +69,10 @@ final class GeoJsonReader {
           (hasType(member, "LineString") && ClosureGeometry.hasRouteOptions(context.options()))
               || (context.options().polygonRole() == AreaRole.RESERVATION && !isClosure(member));
       context.readFeature(
-          member.readName("area"), hasClosures && !isFlight, () -> readFeature(member));
+          member.readName("area"),
+          GeozoneReader.isZone(member) ? PublishedZone.UNKNOWN_LABEL : member.readLabel(),
+          hasClosures && !isFlight,
+          () -> readFeature(member));
     }
     if (hasClosures) {
       rejectForeignGeometry(root);
@@ -102,7 +106,10 @@ final class GeoJsonReader {
           && !context.options().ignoredAttributes().contains(name)
           && member.node().findValuesAsText("type").stream()
               .anyMatch(type -> type.endsWith("Polygon"))) {
-        context.rejectZone(name, member.createError("polygons only in the geometry of a feature"));
+        context.rejectZone(
+            name,
+            PublishedZone.UNKNOWN_LABEL,
+            member.createError("polygons only in the geometry of a feature"));
       }
     }
   }
@@ -217,6 +224,7 @@ final class GeoJsonReader {
     } else {
       context.readFeature(
           feature.readName("point"),
+          feature.readLabel(),
           context.options().polygonRole() != AreaRole.RESERVATION,
           () -> {
             Set<FreeFormAttributes.Quantity> quantities =
@@ -371,6 +379,7 @@ final class GeoJsonReader {
             : CLOSURE_PROPERTIES;
     return context.readArea(
         name,
+        feature.readLabel(),
         Objects.requireNonNullElse(context.options().polygonRole(), AreaRole.CLOSURE),
         () -> {
           checkAttributes(properties, knownNames, Set.of());

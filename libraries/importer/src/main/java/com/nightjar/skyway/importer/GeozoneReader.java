@@ -111,9 +111,11 @@ final class GeozoneReader {
   private Optional<Feature> readZone(
       JsonField zone, String featureId, Function<List<Period>, List<Volume>> volumeReader) {
     String name = findAttribute(zone, "identifier", "name").readName("zone");
+    String id = findAttribute(zone, "identifier").readName(featureId);
     return context
         .readArea(
             name,
+            PlanLabels.createLabel(name, id),
             AreaRole.CLOSURE,
             () -> {
               if (!isRestricted(name, findAttribute(zone, "restriction", "type"))) {
@@ -129,9 +131,7 @@ final class GeozoneReader {
               checkOtherAttributes(zone, !periods.isEmpty(), volumes);
               return volumes;
             })
-        .map(area ->
-            area.withReason(readReason(zone))
-                .withId(findAttribute(zone, "identifier").readName(featureId)));
+        .map(area -> area.withReason(readReason(zone)).withId(id));
   }
 
   /** Returns the zone's message in its first language, or else its reason codes. */

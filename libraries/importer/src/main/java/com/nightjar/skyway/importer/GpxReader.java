@@ -69,6 +69,7 @@ final class GpxReader {
     String name = point.readName("point");
     context.readFeature(
         name,
+        PlanLabels.createLabel(name, ""),
         true,
         () -> {
           FreeFormAttributes.checkPointNames(point.path(), listExtensionNames(point), context);
@@ -99,7 +100,10 @@ final class GpxReader {
     if (hasClosures()) {
       return context
           .readArea(
-              route.readName("area"), AreaRole.CLOSURE, () -> readArea(route, segments).volumes())
+              route.readName("area"),
+              PlanLabels.createLabel(route.readName("area"), ""),
+              AreaRole.CLOSURE,
+              () -> readArea(route, segments).volumes())
           .map(Feature.class::cast);
     }
     if (context.options().polygonRole() == AreaRole.CLOSURE) {

@@ -1,6 +1,7 @@
 package com.nightjar.skyway.importer;
 
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.PublishedZone;
 import com.nightjar.skyway.model.RequestException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param maxCellCount the limit of each {@link CellCover}
  * @param isFootprintOnly whether heights, times and restrictions are left unread
+ * @param errorLabels the {@link PublishedZone#label} of each of {@code zoneErrors}
  * @param markers the points of a file that has closures
  */
 record ImportContext(
@@ -24,6 +26,7 @@ record ImportContext(
     boolean isFootprintOnly,
     Set<String> warnings,
     List<RequestException> zoneErrors,
+    List<String> errorLabels,
     List<ClosureGeometry.Marker> markers) {
   ImportContext(Airspace airspace, ImportOptions options, int maxCellCount) {
     this(
@@ -33,12 +36,14 @@ record ImportContext(
         false,
         new LinkedHashSet<>(),
         new ArrayList<>(),
+        new ArrayList<>(),
         new ArrayList<>());
   }
 
   /** Returns a context that reads only footprints, and reports to this one. */
   ImportContext createFootprintContext() {
-    return new ImportContext(airspace, options, maxCellCount, true, warnings, zoneErrors, markers);
+    return new ImportContext(
+        airspace, options, maxCellCount, true, warnings, zoneErrors, errorLabels, markers);
   }
 
   CellCover createCellCover() {
@@ -50,7 +55,8 @@ record ImportContext(
   }
 
   /** Reads an area. An invalid closure is reported and omitted, so that the others still apply. */
-  Optional<Feature.Area> readArea(String name, AreaRole role, Supplier<List<Volume>> volumeReader) {
+  Optional<Feature.Area> readArea(
+      String name, String label, AreaRole role, Supplier<List<Volume>> volumeReader) {
     try {
       List<Volume> volumes = volumeReader.get();
       return volumes.isEmpty()
@@ -60,7 +66,7 @@ record ImportContext(
       if (role == AreaRole.RESERVATION) {
         throw error;
       }
-      rejectZone(name, error);
+      rejectZone(name, label, error);
       return Optional.empty();
     }
   }
@@ -68,23 +74,26 @@ record ImportContext(
   /**
    * Runs {@code reader}. If {@code mayBeZone}, its failure rejects only the feature {@code name}.
    */
-  void readFeature(String name, boolean mayBeZone, Runnable reader) {
+  void readFeature(String name, String label, boolean mayBeZone, Runnable reader) {
     try {
       reader.run();
     } catch (RequestException error) {
       if (!mayBeZone) {
         throw error;
       }
-      rejectZone(name, error);
+      rejectZone(name, label, error);
     }
   }
 
-  void rejectZone(String name, RequestException error) {
+  /** {@code name} is for the message, and {@code label} is the one that a valid zone would get. */
+  void rejectZone(String name, String label, RequestException error) {
+    errorLabels.add(label);
     zoneErrors.add(prefixError(name, error));
     addWarning("\"%.128s\" is NOT CLOSED: %s".formatted(name, error.getMessage()));
   }
 
   void rejectFile(String name, RequestException error) {
+    errorLabels.add(PublishedZone.UNKNOWN_LABEL);
     zoneErrors.add(error);
     addWarning("the zones of %s are NOT CLOSED: %s".formatted(name, error.getMessage()));
   }

@@ -94,7 +94,7 @@ public final class Importer {
             : !(mayLinesBeZones && feature instanceof Feature.Route)) {
           throw ImportContext.prefixError(feature.name(), error);
         }
-        context.rejectZone(feature.name(), error);
+        context.rejectZone(feature.name(), PlanLabels.createLabel(feature), error);
       }
       if (plans.size() > MAX_PLAN_COUNT) {
         throw RequestException.createLimitExceeded(
@@ -181,6 +181,7 @@ public final class Importer {
           && shapes.stream().noneMatch(shape -> shape.containsLocation(location))) {
         context.rejectZone(
             marker.name(),
+            PlanLabels.createLabel(marker.name(), ""),
             RequestException.createInvalid(
                 "the point %s, %s is outside every area; draw a polygon around it, or remove it",
                 location.lat, location.lng));

@@ -76,6 +76,7 @@ final class KmlReader {
                   && (child.hasDescendant("LineString") || child.hasDescendant("Track"));
           context.readFeature(
               child.readName("area"),
+              readLabel(child),
               hasClosures() && !isFlight,
               () -> readPlacemark(child, findTime(child, time), data));
         }
@@ -172,11 +173,16 @@ final class KmlReader {
     return Shape.createLocation(point.path(), tuple[1], tuple[0]);
   }
 
+  private static String readLabel(XmlElement placemark) {
+    return PlanLabels.createLabel(placemark.readName("area"), placemark.getAttribute("id").text());
+  }
+
   private Optional<Feature.Area> readArea(
       XmlElement placemark, AreaRole role, List<Member> polygons, @Nullable XmlElement time) {
     return context
         .readArea(
             placemark.readName("area"),
+            readLabel(placemark),
             role,
             () -> {
               requireKnownData(placemark);

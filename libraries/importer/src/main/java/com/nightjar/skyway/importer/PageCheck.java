@@ -1,5 +1,6 @@
 package com.nightjar.skyway.importer;
 
+import com.nightjar.skyway.model.PublishedZone;
 import com.nightjar.skyway.model.RequestException;
 import java.util.List;
 import java.util.Locale;
@@ -60,6 +61,7 @@ final class PageCheck {
         isReported = true;
         context.rejectZone(
             "the rest of the download",
+            PublishedZone.UNKNOWN_LABEL,
             RequestException.createInvalid(
                 "%.200s is %.80s, so the file's %d features are only one page; download all pages, then remove \"%.80s\"%s",
                 field.path(), field.node(), itemCount, name, FreeFormAttributes.OPTION_HINT));

@@ -68,11 +68,26 @@ final class PlanLabels {
 
   /** Returns {@code area} with what identifies it in a sync. */
   static PublishedZone createZone(Feature.Area area, List<Plan> plans) {
-    String name = replaceSurrogates(area.name());
-    String id = replaceSurrogates(area.id()).replaceAll("\\p{Cc}", " ");
-    boolean isDefault = DEFAULT_NAMES.contains(name) || DEFAULT_ZONE_NAMES.contains(name);
-    return new PublishedZone(
-        isDefault && !id.isEmpty() ? id : name, !isDefault && !name.equals(id), id, plans);
+    String label = createLabel(area);
+    String id = normalizeId(area.id());
+    return new PublishedZone(label, !isDefaultName(area.name()) && !label.equals(id), id, plans);
+  }
+
+  /** Returns the {@link PublishedZone#label} of {@code feature}. */
+  static String createLabel(Feature feature) {
+    return createLabel(feature.name(), feature instanceof Feature.Area area ? area.id() : "");
+  }
+
+  static String createLabel(String name, String id) {
+    return isDefaultName(name) && !id.isEmpty() ? normalizeId(id) : replaceSurrogates(name);
+  }
+
+  private static boolean isDefaultName(String name) {
+    return DEFAULT_NAMES.contains(name) || DEFAULT_ZONE_NAMES.contains(name);
+  }
+
+  private static String normalizeId(String id) {
+    return replaceSurrogates(id).replaceAll("\\p{Cc}", " ");
   }
 
   private static String replaceSurrogates(String text) {

@@ -32,7 +32,11 @@ final class TfrReader {
               + "/"
               + id.getChild("noSeqNo").getText().text();
       context
-          .readArea(name, AreaRole.CLOSURE, () -> readVolumes(name, notice))
+          .readArea(
+              name,
+              PlanLabels.createLabel(name, name),
+              AreaRole.CLOSURE,
+              () -> readVolumes(name, notice))
           .map(area -> area.withReason(notice.getField("txtDescrPurpose").text()).withId(name))
           .ifPresent(features::add);
     }

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.importer;
 
+import com.nightjar.skyway.model.PublishedZone;
 import com.uber.h3core.util.LatLng;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -191,6 +192,7 @@ final class Volume4dReader {
     String name = role == AreaRole.CLOSURE ? "constraint" : "operational intent";
     return context.readArea(
         name,
+        PublishedZone.UNKNOWN_LABEL,
         role,
         () -> {
           if (volumes.isEmpty()) {

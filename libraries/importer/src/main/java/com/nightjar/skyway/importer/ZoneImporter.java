@@ -49,7 +49,9 @@ public final class ZoneImporter {
           zones.add(feature);
         } else {
           context.rejectZone(
-              feature.name(), RequestException.createInvalid("it is a flight, expected a zone"));
+              feature.name(),
+              PlanLabels.createLabel(feature),
+              RequestException.createInvalid("it is a flight, expected a zone"));
         }
       }
     } catch (IOException error) {
@@ -98,9 +100,12 @@ public final class ZoneImporter {
     return zones;
   }
 
-  /** Returns the count of zones, volumes, pages and files that were left out, and stay open. */
-  public int countZoneErrors() {
-    return files.stream().mapToInt(file -> file.context().zoneErrors().size()).sum();
+  /**
+   * Returns a {@link PublishedZone#label}, or {@link PublishedZone#UNKNOWN_LABEL}, for each zone,
+   * volume, page and file that was left out, and stays open.
+   */
+  public List<String> listErrorLabels() {
+    return files.stream().flatMap(file -> file.context().errorLabels().stream()).toList();
   }
 
   /** Returns what was assumed, skipped or cut. It is valid after a failure too. */

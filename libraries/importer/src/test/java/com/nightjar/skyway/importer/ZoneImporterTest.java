@@ -61,6 +61,24 @@ class ZoneImporterTest {
   }
 
   @Test
+  void errorHasTheLabelOfItsZone() {
+    String geoJson =
+        """
+        {"type": "FeatureCollection", "features": [
+          {"type": "Feature", "id": "7", "geometry": {"type": "Blob"}},
+          {"type": "Feature", "id": "8", "properties": {"name": "prison"},
+           "geometry": {"type": "Polygon", "coordinates": []}}]}
+        """;
+    String kml = "<kml><Document><Placemark id=\"k\"><Polygon/></Placemark></Document></kml>";
+    ZoneImporter importer =
+        readFiles(null, formatFile(listInvalidZones().get(1), VALID_ZONE), geoJson, kml, "<html>");
+
+    importer.createZones("caa", false);
+
+    assertThat(importer.listErrorLabels()).containsExactly("reversed", "7", "prison", "k", "");
+  }
+
+  @Test
   void missingFileKeepsNoOtherOpen() {
     ZoneImporter importer = readFiles(null, formatFile(VALID_ZONE));
     importer.readFile(
@@ -82,7 +100,7 @@ class ZoneImporterTest {
   void fileWithoutZonesIsValid(String file) {
     ZoneImporter importer = readFiles(null, file, formatFile(VALID_ZONE));
     assertThat(importer.createZones("caa", false)).hasSize(1);
-    assertThat(importer.countZoneErrors()).isZero();
+    assertThat(importer.listErrorLabels()).isEmpty();
     assertThat(readFiles(null, file).createZones("caa", true)).isEmpty();
     assertThatThrownBy(() -> readFiles(null, file).createZones("caa", false))
         .hasMessageContaining("--max-cancellations");
@@ -121,7 +139,7 @@ class ZoneImporterTest {
     ZoneImporter importer = readFiles(null, file);
 
     assertThat(importer.createZones("caa", false)).hasSize(1);
-    assertThat(importer.countZoneErrors()).isOne();
+    assertThat(importer.listErrorLabels()).hasSize(1);
   }
 
   @ParameterizedTest
@@ -168,7 +186,7 @@ class ZoneImporterTest {
         .flatExtracting(PublishedZone::plans)
         .extracting(Plan::reference)
         .containsExactly("valid");
-    assertThat(importer.countZoneErrors()).isOne();
+    assertThat(importer.listErrorLabels()).hasSize(1);
     assertThat(importer.listWarnings()).anyMatch(warning -> warning.contains("NOT CLOSED"));
   }
 

@@ -162,7 +162,8 @@ public final class ZoneSyncService {
           importer.createZones(
               request.operator(), /* allowsNoZones= */ request.maxCancellationCount() != null);
       ZoneSync sync = new ZoneSync(this, request.operator(), request.source(), zones, requestTime);
-      String defect = sync.findDefect(importer.countZoneErrors(), request.maxCancellationCount());
+      ZoneSync.Defect defect =
+          sync.findDefect(importer.listErrorLabels(), request.maxCancellationCount());
       List<ZoneSyncAnswer.Entry> changes = new ArrayList<>();
       BiConsumer<ZoneSync.Change, SubmitAnswer> onSaved =
           (change, answer) -> changes.add(ZoneSyncAnswer.Entry.of(change, answer));
@@ -171,16 +172,16 @@ public final class ZoneSyncService {
       } else if (defect == null) {
         sync.applyChanges(onSaved);
       } else {
-        sync.closeZones(onSaved);
+        sync.closeZones(defect, onSaved);
       }
       return new ZoneSyncAnswer(
           sync.getZoneCount(),
           changes,
           Stream.concat(
                   importer.listWarnings().stream().map(ZoneSyncService::renameOptions),
-                  sync.listWarnings().stream())
+                  sync.listWarnings(defect).stream())
               .toList(),
-          defect == null ? null : renameOptions(defect),
+          defect == null ? null : renameOptions(defect.message()),
           // A resend finds no changes, but its session must cover those of the first attempt.
           request.isDryRun() ? null : Positions.formatPosition(session.get()));
     }

@@ -39,7 +39,8 @@ abstract class AbstractFlightClusterTest {
   @BeforeAll
   void startCluster(@TempDir Path directory) throws Exception {
     cluster = new SecureCluster(directory, 1);
-    clients = new OperatorClients(cluster);
+    // A call to one node has one attempt, and a busy machine's first import takes over 5 s.
+    clients = new OperatorClients(cluster, Duration.ofSeconds(20));
     authority = clients.getClient("authority");
   }
 

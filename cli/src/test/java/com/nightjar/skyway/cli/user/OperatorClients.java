@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.SubmitAnswer;
+import com.nightjar.skyway.client.ClientConfig;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
@@ -11,6 +12,7 @@ import com.nightjar.skyway.server.security.Scope;
 import com.nightjar.skyway.server.security.TokenSigner;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.EnumSet;
 import java.util.List;
@@ -21,10 +23,16 @@ import java.util.function.Consumer;
 /** A client with all scopes for each operator, at the first node of a cluster. */
 final class OperatorClients implements AutoCloseable {
   private final SecureCluster cluster;
+  private final Duration attemptTimeout;
   private final Map<String, SkywayClient> clientByOperator = new ConcurrentHashMap<>();
 
   OperatorClients(SecureCluster cluster) {
+    this(cluster, ClientConfig.DEFAULT_ATTEMPT_TIMEOUT);
+  }
+
+  OperatorClients(SecureCluster cluster, Duration attemptTimeout) {
     this.cluster = cluster;
+    this.attemptTimeout = attemptTimeout;
   }
 
   String signToken(String operator) throws IOException {
@@ -38,7 +46,8 @@ final class OperatorClients implements AutoCloseable {
         _ -> {
           try {
             String token = signToken(operator);
-            return SkywayClient.connect(cluster.createConfig(operator, 0).withToken(() -> token));
+            ClientConfig config = cluster.createConfig(operator, 0).withToken(() -> token);
+            return SkywayClient.connect(config.withTimeouts(config.timeout(), attemptTimeout));
           } catch (IOException error) {
             throw new UncheckedIOException(error);
           }

@@ -51,7 +51,7 @@ public final class ArchiveCommand implements Callable<Integer> {
       names = "--directory",
       required = true,
       paramLabel = "DIRECTORY",
-      description = "Gets one more archive file.")
+      description = "Gets the new archive files.")
   private Path directory;
 
   @Option(names = "--dry-run", description = "Prints what would be archived, and changes nothing.")
@@ -64,6 +64,13 @@ public final class ArchiveCommand implements Callable<Integer> {
       description = "How long to wait for the nodes to free the space. Default: ${DEFAULT-VALUE}.")
   private int waitMinutes;
 
+  /**
+   * A node writes a file's stubs, of about 70 bytes each, before it frees any space, so they must
+   * fit in its reserve of 1 GiB. Only tests set the option.
+   */
+  @Option(names = "--max-file-plans", defaultValue = "5000000", hidden = true)
+  private long maxFilePlanCount;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     UsageException.requireRange("--older-than-days", ageDays, 1, 10_000);
@@ -71,14 +78,7 @@ public final class ArchiveCommand implements Callable<Integer> {
     connection.requireReadingAll();
     ClientConfig config = connection.createConfig().withSessionFile(null);
     try (SkywayClient client = SkywayClient.connect(config)) {
-      Archiver archiver =
-          new Archiver(
-              client,
-              config,
-              Objects.requireNonNullElse(connection.findTokenSubject(), "authority"),
-              directory,
-              Duration.ofDays(ageDays),
-              spec.commandLine().getOut());
+      Archiver archiver = createArchiver(client, config);
       if (isDryRun) {
         archiver.reportDryRun();
         return 0;
@@ -90,10 +90,28 @@ public final class ArchiveCommand implements Callable<Integer> {
         if (lockFile.tryLock() == null) {
           throw new IOException("another 'skyway archive' is using " + directory);
         }
-        waitUntilFreed(client, archiver.archivePlans());
+        do {
+          Archiver.Result result = archiver.archivePlans();
+          waitUntilFreed(client, result.through());
+          if (!result.mayEndEarly()) {
+            break;
+          }
+          archiver = createArchiver(client, config);
+        } while (archiver.hasOldPlans());
       }
     }
     return 0;
+  }
+
+  private Archiver createArchiver(SkywayClient client, ClientConfig config) throws IOException {
+    return new Archiver(
+        client,
+        config,
+        Objects.requireNonNullElse(connection.findTokenSubject(), "authority"),
+        directory,
+        Duration.ofDays(ageDays),
+        maxFilePlanCount,
+        spec.commandLine().getOut());
   }
 
   private void waitUntilFreed(SkywayClient client, long through)

@@ -55,7 +55,7 @@ final class Archiver {
   private final SkywayClient client;
   private final ClientConfig config;
   private final Path directory;
-  private final Duration age;
+  private final long maxPlanCount;
   private final PrintWriter output;
   private final RunningCluster cluster;
   private final Path file;
@@ -66,19 +66,29 @@ final class Archiver {
   private final String operator;
   private final long cutoffSeconds;
 
-  /** Reads through {@code client}, and submits changes through clients of {@code config}. */
+  /**
+   * @param through the position through which the cluster's plans are archived
+   * @param mayEndEarly whether the file may end before the cutoff
+   */
+  record Result(long through, boolean mayEndEarly) {}
+
+  /**
+   * Reads through {@code client}, and submits changes through clients of {@code config}. A new file
+   * gets at most {@code maxPlanCount} plans.
+   */
   Archiver(
       SkywayClient client,
       ClientConfig config,
       String operator,
       Path directory,
       Duration age,
+      long maxPlanCount,
       PrintWriter output)
       throws IOException {
     this.client = client;
     this.config = config;
     this.directory = directory;
-    this.age = age;
+    this.maxPlanCount = maxPlanCount;
     this.operator = operator;
     this.output = output;
     cluster = new RunningCluster(client, null);
@@ -118,21 +128,20 @@ final class Archiver {
     if (Files.exists(file)) {
       ArchivePlanner _ = verifyFile(file);
     }
-    reportRange("Would archive", selectPlans());
+    reportRange("Would archive", selectPlans(Long.MAX_VALUE));
   }
 
-  /** Returns the position through which the cluster's plans are then archived. */
-  long archivePlans() throws IOException, InterruptedException {
+  Result archivePlans() throws IOException, InterruptedException {
     BackupFile.deletePartialFiles(directory, "\\.?plans-.*\\.archive");
     if (Files.exists(pendingMarker)) {
       completePendingFile();
     }
     boolean isNewFile = Files.notExists(file);
     if (isNewFile) {
-      ArchivePlanner planner = selectPlans();
+      ArchivePlanner planner = selectPlans(maxPlanCount);
       if (planner.getPlanCount() == 0) {
         reportRange("Archived", planner);
-        return cluster.getAfter();
+        return new Result(cluster.getAfter(), /* mayEndEarly= */ false);
       }
       writePlans(file, planner);
     } else {
@@ -145,23 +154,12 @@ final class Archiver {
     commitEdits(planner);
     completePendingFile();
     reportRange("Archived", planner);
-    if (!isNewFile) {
-      // The file of an earlier run may end before this run's cutoff.
-      Archiver next = new Archiver(client, config, operator, directory, age, output);
-      if (next.hasOldPlans()) {
-        return next.archivePlans();
-      }
-    }
-    return planner.createRange().through();
+    return new Result(
+        planner.createRange().through(), !isNewFile || planner.getPlanCount() == maxPlanCount);
   }
 
-  private boolean hasOldPlans() {
-    ArchivePlanner planner = createPlanner();
-    var _ =
-        cluster
-            .streamRecords()
-            .allMatch(record -> planner.addPlan(record.decided()) && planner.getPlanCount() == 0);
-    return planner.getPlanCount() > 0;
+  boolean hasOldPlans() {
+    return selectPlans(1).getPlanCount() > 0;
   }
 
   /**
@@ -280,9 +278,13 @@ final class Archiver {
     }
   }
 
-  private ArchivePlanner selectPlans() {
+  private ArchivePlanner selectPlans(long maxCount) {
     ArchivePlanner planner = createPlanner();
-    var _ = cluster.streamRecords().allMatch(record -> addPlan(planner, record.decided()));
+    var _ =
+        cluster
+            .streamRecords()
+            .allMatch(
+                record -> addPlan(planner, record.decided()) && planner.getPlanCount() < maxCount);
     return planner;
   }
 

@@ -102,6 +102,7 @@ class EveryCommandTest {
               "admin",
               directory.resolve("archive"),
               Duration.ofMinutes(125),
+              Long.MAX_VALUE,
               new PrintWriter(Writer.nullWriter()))
           .archivePlans();
       digest = cluster.client.readJson(LATEST_STATE, StateAnswer.class).digest();

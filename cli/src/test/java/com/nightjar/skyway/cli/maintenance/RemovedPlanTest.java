@@ -63,6 +63,7 @@ class RemovedPlanTest extends ArchiveFixture {
               "acme",
               archive,
               Duration.ofDays(50),
+              Long.MAX_VALUE,
               new PrintWriter(progress, true))
           .archivePlans();
 

@@ -38,6 +38,19 @@ class RepeatedArchiveTest extends ArchiveFixture {
   private static final String FIRST_FILE_NAME = "plans-0000000000000000.archive";
 
   @Test
+  void nodesFreeTheSpaceOfEachFileBeforeTheNextStarts() throws Exception {
+    try (TestCluster _ = restoreCluster("source", "old", 1, 1)) {
+      assertThat(runArchive(0, 50, "--max-file-plans=2"))
+          .containsSubsequence("Archived 2 plans", "has freed", "Archived 1 plans", "has freed");
+
+      assertThat(runInquiry(0, 98, "--archive=" + archive, "--json"))
+          .contains(flown.getId().toString());
+      assertThat(runInquiry(0, 60, "--archive=" + archive, "--json"))
+          .contains(booking.getId().toString());
+    }
+  }
+
+  @Test
   void fileFromBeforeRestoreHidesNoLaterReplacement() throws Exception {
     OldHistory restored = new OldHistory();
     Constraint freeze = new Constraint.Freeze(createWindow(80), getCells(0));
@@ -175,6 +188,7 @@ class RepeatedArchiveTest extends ArchiveFixture {
               "acme",
               Files.createDirectory(archive),
               Duration.ofDays(10),
+              Long.MAX_VALUE,
               new PrintWriter(output))
           .archivePlans();
 

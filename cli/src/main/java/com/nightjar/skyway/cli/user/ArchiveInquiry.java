@@ -11,6 +11,7 @@ import com.nightjar.skyway.replica.history.FilterRules;
 import com.nightjar.skyway.server.maintenance.BackupChain;
 import com.nightjar.skyway.server.maintenance.BackupFile;
 import com.nightjar.skyway.server.maintenance.History;
+import com.nightjar.skyway.storage.StoreBase;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -24,9 +25,10 @@ final class ArchiveInquiry {
       SkywayClient client, BackupChain archive, PlanFilter.InArea area, boolean isHeldOnly)
       throws IOException {
     List<ListedPlan> retained = client.listRetainedAreaHistory(area.cells(), area.window());
-    ArchivedRange archived =
-        client.readConfigurationWithoutCells().toConfiguration().getArchive().range();
-    archive.requireReach(archived.through());
+    StoreBase base =
+        StoreBase.of(client.readConfigurationWithoutCells().toConfiguration().getArchive());
+    archive.requireReach(base);
+    ArchivedRange archived = base.range();
     Airspace airspace = client.getAirspace();
     // A plan that was kept is in several sources, of which the last knows its replacement best.
     Map<String, ListedPlan> planByPosition = new TreeMap<>();

@@ -102,8 +102,9 @@ public final class BackupChain implements History {
   }
 
   /** Refuses a chain that ends before the position through which a cluster has removed plans. */
-  public void requireReach(long archivedThrough) throws IOException {
-    if (getThrough() < archivedThrough) {
+  public void requireReach(StoreBase archived) throws IOException {
+    long archivedThrough = archived.range().through();
+    if (getThrough() < archivedThrough && !isGapOfSalvage(files.getLast(), archived)) {
       throw new IOException(
           "%s ends at position %s, and the files from there to %s are missing"
               .formatted(
@@ -160,6 +161,7 @@ public final class BackupChain implements History {
     StateSummary summary = scanFile(0, visitor);
     for (int index = 1; index < files.size(); index++) {
       BackupFile file = files.get(index);
+      summary = scanGap(files.get(index - 1).getThrough(), summary, file, visitor);
       if (!file.getBase().summary().equals(summary)) {
         throw new IOException(
             "%s continues a history with digest %s, but %s ends with digest %s"
@@ -181,14 +183,28 @@ public final class BackupChain implements History {
     return summary;
   }
 
+  /** Adds the plans that {@code file} keeps above the previous file's end {@code after}. */
+  private static StateSummary scanGap(
+      long after, StateSummary summary, BackupFile file, Visitor visitor) throws IOException {
+    if (countKeptPlansAbove(after, file.getBase()) == 0) {
+      return summary;
+    }
+    ArchivedRange earlier = new ArchivedRange(after, 0, List.of());
+    return scanPrefix(file, new StoreBase(earlier, after, summary), file.getAfter(), visitor);
+  }
+
   /** Visits the plans of a file up to the start of the next, and returns the summary there. */
   private StateSummary scanFile(int index, Visitor visitor) throws IOException {
     BackupFile file = files.get(index);
     long end = index + 1 < files.size() ? files.get(index + 1).getAfter() : file.getThrough();
-    if (end == file.getThrough()) {
-      return file.scanPlans(visitor);
-    }
-    DigestCheck prefix = new DigestCheck(visitor, file.getBase());
+    return end >= file.getThrough()
+        ? file.scanPlans(visitor)
+        : scanPrefix(file, file.getBase(), end, visitor);
+  }
+
+  private static StateSummary scanPrefix(BackupFile file, StoreBase base, long end, Visitor visitor)
+      throws IOException {
+    DigestCheck prefix = new DigestCheck(visitor, base);
     file.scanPlans(
         (RecordVisitor)
             record -> {
@@ -243,8 +259,28 @@ public final class BackupChain implements History {
     return files;
   }
 
+  /**
+   * A salvage can extend the archive by one position, without a file. It keeps any plan there, so
+   * the counts tell such a gap from a missing file.
+   */
+  private static boolean isGapOfSalvage(BackupFile previous, StoreBase base) throws IOException {
+    long length = base.range().through() - previous.getThrough();
+    return length > 0
+        && length < Positions.MAX_NODE_COUNT
+        && countPlans(base.summary()) - countPlans(previous.scanPlans(_ -> {}))
+            == countKeptPlansAbove(previous.getThrough(), base);
+  }
+
+  private static long countKeptPlansAbove(long position, StoreBase base) {
+    return base.range().keptPositions().stream().filter(kept -> kept > position).count();
+  }
+
+  private static long countPlans(StateSummary summary) {
+    return summary.admittedCount() + summary.excludedCount() + summary.quarantinedCount();
+  }
+
   private static void requireAdjacent(BackupFile previous, BackupFile next) throws IOException {
-    if (previous.getThrough() != next.getAfter()) {
+    if (previous.getThrough() != next.getAfter() && !isGapOfSalvage(previous, next.getBase())) {
       throw new IOException(
           "%s ends at position %s, but %s starts at %s: %s"
               .formatted(

@@ -99,6 +99,37 @@ class BackupChainTest {
         .hasMessageContainingAll(foreign + " continues a history with digest", full.toString());
   }
 
+  @Test
+  void acceptsPositionThatSalvageHasAddedToTheArchiveUnlessItsPlanIsMissing() throws IOException {
+    TestHistory first = TestHistory.createTraffic(10);
+    ArchivedRange range = new ArchivedRange(first.getThrough(), 0, List.of());
+    first.through--;
+    Path full = directory.resolve("full");
+    BackupFile.writeFile(full, first);
+    StoreBase base = new StoreBase(range, 0, first.scanPlans(_ -> {}));
+    Path next = directory.resolve("next");
+    BackupFile.writeFile(next, new Increment(history, base));
+
+    new BackupChain(List.of(full)).requireReach(base);
+    assertThat(TestHistory.listPlans(new BackupChain(List.of(full, next))))
+        .isEqualTo(history.plans);
+    StoreBase withPlan = new StoreBase(range, 0, TestHistory.createTraffic(11).scanPlans(_ -> {}));
+    assertThatThrownBy(() -> new BackupChain(List.of(full)).requireReach(withPlan))
+        .hasMessageContaining("missing");
+  }
+
+  @Test
+  void readsPlanAtPositionThatSalvageHasAddedToTheArchive() throws IOException {
+    long position = history.plans.get(10).position();
+    ArchivedRange range = new ArchivedRange(position, 0, List.of(position));
+    StoreBase base = new StoreBase(range, 0, TestHistory.createTraffic(11).scanPlans(_ -> {}));
+    Path next = directory.resolve("next");
+    BackupFile.writeFile(next, new Increment(history, base));
+
+    assertThat(TestHistory.listPlans(new BackupChain(List.of(writeFullBackup("full", 10), next))))
+        .isEqualTo(history.plans);
+  }
+
   private Path writeFullBackup(String name, int planCount) throws IOException {
     BackupFile.writeFile(directory.resolve(name), TestHistory.createTraffic(planCount));
     return directory.resolve(name);

@@ -871,7 +871,7 @@ components:
           type: array
           items: {type: string}
         flight_start:
-          description: The start of a flight that release 0.3.0 split. Ignored in requests.
+          description: The start of a flight that this amendment continues after a stop, or that release 0.3.0 split. Ignored in requests.
           type: string
           format: date-time
         flight_parts:

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,37 @@ public final class FlightStarts implements VersionSearch {
   /** Returns the deadline of {@code unless_started} for a flight, after which it can be cleared. */
   public static long getClearanceNanos(long startNanos) {
     return startNanos - CLEARANCE_LEAD.toNanos();
+  }
+
+  /**
+   * Returns {@code plan} with the {@link PlanAnnotations#flightStartNanos} of a started target, if
+   * only that shows the start. The plan then stays started if a salvage loses the target.
+   */
+  public static EncodedPlan annotatePlan(
+      EncodedPlan plan, List<DecidedPlan> targets, long nowMicros) {
+    if (targets.isEmpty() || !PlanCodec.hasReservations(plan.content())) {
+      return plan;
+    }
+    FlightStarts starts = new FlightStarts(TimeUnit.MICROSECONDS.toNanos(nowMicros));
+    starts.addFlight(plan.id(), plan.decodePlan(), nowMicros);
+    if (starts.hasStarted(plan.id())) {
+      return plan;
+    }
+    Map<PlanId, DecidedPlan> targetById = new HashMap<>();
+    targets.forEach(target -> targetById.put(target.getId(), target));
+    while (starts.findNextTarget() instanceof PlanId id) {
+      if (targetById.remove(id) instanceof DecidedPlan target) {
+        starts.addTarget(target.plan().decodePlan(), target.getFiledMicros());
+      } else {
+        starts.skipArchivedTarget();
+      }
+    }
+    return starts.hasStarted(plan.id())
+        ? PlanCodec.replaceAnnotations(
+            plan,
+            PlanCodec.decodeAnnotations(plan.content())
+                .withFlightStart(starts.findStartNanos(plan.id())))
+        : plan;
   }
 
   /** Adds a flight for {@link #hasStarted}. */

@@ -288,7 +288,7 @@ public record Plan(
   }
 
   /**
-   * Returns the start of the flight, which for a later part of a split flight precedes its
+   * Returns the start of the flight, which for a later part or after a stop precedes its
    * reservations, or null without a reservation. For an amendment, see also {@link FlightStarts}.
    */
   public @Nullable Long findFlightStartNanos() {

@@ -7,10 +7,11 @@ import org.jspecify.annotations.Nullable;
  * What a plan's filer or receiving node records with it. The id omits it, so all copies of a plan
  * find the annotations of the copy that was saved. Concurrent filers agree through that.
  *
- * <p>Only saved plans of format 3 have {@code flightStartNanos}, {@code flightParts}, {@code
- * exitFreezeWindows}, {@code totalShiftNanos} and {@code extendedParts}, which keep their effects.
+ * <p>Only saved plans of format 3 have {@code flightParts}, {@code exitFreezeWindows}, {@code
+ * totalShiftNanos} and {@code extendedParts}, which keep their effects.
  *
- * @param flightStartNanos the start of the flight of which the plan is a later part
+ * @param flightStartNanos the start of the flight of which the plan is a later part, or which it
+ *     continues after a stop. No request can set it. See {@link FlightStarts#annotatePlan}
  * @param flightParts the ids of all parts of the plan's split flight
  * @param retryShiftSeconds by how much the flight is shifted next if the plan is not admitted, or 0
  *     if it is not filed again. No request can set it

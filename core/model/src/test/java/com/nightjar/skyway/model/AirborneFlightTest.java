@@ -77,6 +77,21 @@ class AirborneFlightTest {
     assertThat(starts.findStartNanos(amendmentId)).isEqualTo(getNanos(expectedStartSlot));
   }
 
+  @ParameterizedTest
+  @CsvSource({"4, 20", "10, 5", "20, 20"})
+  void amendmentRecordsStartOnlyIfItsTargetAloneShowsIt(int filedSlot, int expectedStartSlot) {
+    EncodedPlan target = PlanCodec.encodePlan(createRoute(1, 0, 5, 25), AIRSPACE);
+    EncodedPlan amendment = PlanCodec.encodePlan(addTarget(createRoute(1, 0, 20, 30)), AIRSPACE);
+    DecidedPlan decided =
+        new DecidedPlan(new EncodedPlan(ID, target.content()), 1, Verdict.ADMITTED, Evidence.EMPTY);
+
+    EncodedPlan saved =
+        FlightStarts.annotatePlan(amendment, List.of(decided), getNanos(filedSlot) / 1000);
+
+    assertThat(saved.id()).isEqualTo(amendment.id());
+    assertThat(saved.decodePlan().findFlightStartNanos()).isEqualTo(getNanos(expectedStartSlot));
+  }
+
   @Test
   void flightWithManyEarlierVersionsHasNotStarted() {
     Plan version = addTarget(createRoute(1, 0, 20, 30));

@@ -5,6 +5,7 @@ import com.nightjar.skyway.api.ConflictAnswer;
 import com.nightjar.skyway.api.Consistency;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.OriginalIds;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanRecord;
@@ -14,6 +15,7 @@ import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.PreemptionPlans;
 import com.nightjar.skyway.model.Replacement;
 import com.nightjar.skyway.model.Status;
+import com.nightjar.skyway.model.VersionLinks;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadBound;
 import com.nightjar.skyway.replica.ReadResult;
@@ -57,6 +59,9 @@ public final class AmendmentChain {
 
   /** An upper bound of the position of the plan that replaces {@link #previous}. */
   private long maxReplacementPosition;
+
+  /** Whether {@link #nextId} comes from one of the {@link VersionLinks}. */
+  private boolean isLinked;
 
   private @Nullable PlanId current;
   private int length;
@@ -234,6 +239,13 @@ public final class AmendmentChain {
         && plan.findEnclosingWindow() != null;
   }
 
+  private boolean followsPrevious(DecidedPlan decided) {
+    return previous != null
+        && decided.position() > previous.position()
+        && OriginalIds.getOriginalId(decided.plan())
+            .equals(OriginalIds.getOriginalId(previous.plan()));
+  }
+
   private static boolean isActive(PlanState state) {
     return state.decided() != null
         && state.decided().verdict().status() == Status.ADMITTED
@@ -255,13 +267,19 @@ public final class AmendmentChain {
     if (decided == null || decided.verdict().status() != Status.ADMITTED) {
       return false;
     }
+    if (isLinked && !followsPrevious(decided)) {
+      return false;
+    }
     if (Disclosure.isIdVisible(context.caller(), decided)) {
       positionByVisibleId.put(decided.getId(), decided.position());
     } else {
       through = Math.max(through, decided.position());
     }
-    if (!continuesFlight(decided)) {
-      return false;
+    isLinked = !continuesFlight(decided);
+    if (isLinked) {
+      nextId = VersionLinks.findLaterId(decided.plan());
+      maxReplacementPosition = Positions.ORIGIN;
+      return nextId != null;
     }
     previous = decided;
     maxReplacementPosition = result.through();

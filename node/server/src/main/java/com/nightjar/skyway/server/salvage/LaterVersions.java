@@ -10,6 +10,7 @@ import com.nightjar.skyway.model.Status;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,6 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the kept amendments above the cut prove: their targets and all earlier versions with their
@@ -30,6 +33,7 @@ final class LaterVersions {
   private final Map<PlanId, OpenAttempt> attemptsInDoubtById = new HashMap<>();
   private final Set<PlanId> replacedIds = new HashSet<>();
   private final Map<PlanId, Long> lastPositionByOriginalId = new HashMap<>();
+  private final Map<PlanId, DecidedPlan> lastKeptByOriginalId = new HashMap<>();
   private final Set<PlanId> missingIds = new LinkedHashSet<>();
 
   LaterVersions(Reconstruction reconstruction, Coverage coverage, SalvagedHistory history, long cut)
@@ -64,6 +68,20 @@ final class LaterVersions {
                 OriginalIds.getOriginalId(plan.plan()), Positions.ORIGIN);
   }
 
+  /**
+   * Returns the last kept version of the retained {@code plan}, if that is a later one. The
+   * cancellation of a constraint is public, so it gets no private id.
+   */
+  @Nullable PlanId findLastVersion(DecidedPlan plan) {
+    return lastKeptByOriginalId.get(OriginalIds.getOriginalId(plan.plan()))
+                instanceof DecidedPlan last
+            && last.position() > plan.position()
+            && (plan.plan().decodePlan().constraints().isEmpty()
+                || !last.plan().decodePlan().isPrivate())
+        ? last.getId()
+        : null;
+  }
+
   /** Returns the plans that are not kept, although a later version of them is. */
   List<PlanId> listMissingIds() {
     return List.copyOf(missingIds);
@@ -72,6 +90,11 @@ final class LaterVersions {
   private void addPlan(DecidedPlan plan) {
     if (plan.verdict().status() != Status.ADMITTED) {
       return;
+    }
+    PlanId originalId = OriginalIds.getOriginalId(plan.plan());
+    if (!originalId.equals(plan.getId()) && lastPositionByOriginalId.containsKey(originalId)) {
+      lastKeptByOriginalId.merge(
+          originalId, plan, BinaryOperator.maxBy(Comparator.comparingLong(DecidedPlan::position)));
     }
     Deque<PlanId> earlierIds = new ArrayDeque<>(recordVersion(plan.plan(), plan.position()));
     while (earlierIds.poll() instanceof PlanId id) {

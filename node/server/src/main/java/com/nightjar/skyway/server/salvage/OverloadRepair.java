@@ -13,6 +13,7 @@ import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Verdict;
+import com.nightjar.skyway.model.VersionLinks;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.model.Zones;
 import java.util.ArrayList;
@@ -138,7 +139,11 @@ final class OverloadRepair {
     return new Withdrawal(
         plan,
         Verdict.createExcluded(Conflict.createTargetInactive(plan.getId())),
-        PlanCodec.encodeSavedPlan(Salvage.createCancellation(plan.getId()), airspace));
+        PlanCodec.encodeSavedPlan(
+            laterVersions.findLastVersion(plan) instanceof PlanId lastId
+                ? VersionLinks.createLink(plan.getId(), lastId)
+                : Salvage.createCancellation(plan.getId()),
+            airspace));
   }
 
   /** A replacement touches every zone of its target, so the best known zone would show it. */

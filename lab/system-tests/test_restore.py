@@ -206,3 +206,14 @@ def test_restored_cluster_starts_although_one_store_is_damaged():
         assert cluster.poll_until_healthy(*cluster.names, timeout_seconds=60), cluster.read_health()
         assert list(cluster.get_data_directory(name).glob("corrupt-*"))
         assert {cluster.read_plan(plan_id, node=name)["status"] for plan_id in plan_ids} == {"admitted"}
+
+
+def test_reshard_keeps_a_provisional_suspension():
+    with Cluster(region_count=1) as cluster:
+        cluster.require_answer("/v1/suspensions", {"operator": "acme", "version": 1, "suspended": True})
+        cluster.terminate_nodes()
+        cluster.run_command("reshard", f"--data-root={cluster.data_root}", *cluster.list_successor_options("new"))
+        cluster.use_successor("new")
+        cluster.start_nodes()
+
+        assert cluster.send_request("/v1/plans", create_flight("order", get_slot_start(3600))).status == 403

@@ -221,17 +221,23 @@ def test_salvage_ignores_a_drill_that_ran_before_the_first_start():
 
 
 @pytest.mark.parametrize(
-    ("command", "has_drill_successor"),
+    ("command", "has_drill_successor", "release"),
     [
-        ("restore --backup=original", False),
-        ("reshard --data-root=cluster-data", False),
+        ("restore --backup=original", False, None),
+        ("reshard --data-root=cluster-data", False, None),
+        ("restore --backup=original", True, None),
+        ("reshard --data-root=cluster-data", True, None),
         pytest.param(
-            "restore --backup=original", True, marks=pytest.mark.known_bug("salvage-believes-sibling-restore")
+            "restore --backup=original",
+            False,
+            "0.4.0",
+            marks=pytest.mark.known_bug("salvage-believes-sibling-restore"),
         ),
     ],
 )
-def test_salvage_ignores_a_later_backup_of_a_drill_that_started_first(command, has_drill_successor):
-    with Cluster(region_count=1, shard_count=2) as cluster:
+def test_salvage_ignores_a_later_backup_of_a_drill_that_started_first(command, has_drill_successor, release):
+    launcher = get_launcher(release) if release else CURRENT_LAUNCHER
+    with Cluster(region_count=1, shard_count=2, launcher=launcher) as cluster:
         cells = cluster.group_cells_by_shard()[1][:1]
         original_id = cluster.submit_plan(create_flight("original", get_slot_start(3600), cells=cells))["id"]
         cluster.run_command("backup", "--output=original")
@@ -259,6 +265,7 @@ def test_salvage_ignores_a_later_backup_of_a_drill_that_started_first(command, h
         else:
             cluster.run_command("backup", "--since=backups/drill", "--output=backups/later")
         cluster.terminate_nodes()
+        cluster.launcher = CURRENT_LAUNCHER
         cluster.use_successor("production")
         cluster.erase_disk("region0-1")
 
@@ -321,10 +328,35 @@ def test_resend_of_a_lost_delayed_flight_books_nothing_beside_its_kept_amendment
         cluster.submit_plan(create_flight("order", start, cells=kept_cells[:1], replaces=[booking["verdict"]["id"]]))
         salvage_without_second_shard(cluster)
 
-        response = cluster.send_request("/v1/flights?max_delay_seconds=300&resent=true", request)
+        for path, body in (
+            ("/v1/flights?max_delay_seconds=300&resent=true", request),
+            ("/v1/flights?resent=true", request),
+            ("/v1/plans?resent=true", request["plan"]),
+        ):
+            response = cluster.send_request(path, body)
+            assert response.status == 400, (path, response)
+            assert "kept a plan that replaces it" in response.body["error"]["message"]
+        other = create_flight("other", start, cells=lost_cells[:1], operator="bolt")
+        assert cluster.require_answer("/v1/plans?resent=true", other)["status"] == "admitted"
 
-        assert response.status == 400, response
-        assert "kept a plan that replaces it" in response.body["error"]["message"]
+
+def test_first_version_names_the_current_one_although_those_between_are_lost():
+    with Cluster(region_count=1, shard_count=2) as cluster:
+        kept_cells, lost_cells = cluster.group_cells_by_shard()
+        start = get_slot_start(3600)
+        ids = [cluster.submit_plan(create_flight("order", start, cells=lost_cells[:1]))["id"]]
+        cluster.run_command("backup", "--output=first.backup")
+        for cell in (lost_cells[1], kept_cells[0]):
+            ids.append(cluster.submit_plan(create_flight("order", start, cells=[cell], replaces=ids[-1:]))["id"])
+        salvage_without_second_shard(cluster)
+        require(cluster.send_request(f"/v1/plans/{ids[1]}").status == 404, "the second version is not lost")
+        assert cluster.read_plan(ids[0]).get("current") == ids[2]
+
+        amendment = create_flight("order", start, cells=kept_cells[1:2], replaces=ids[-1:])
+        last_id = cluster.submit_plan(amendment)["id"]
+        assert cluster.require_answer(f"/v1/plans/{ids[0]}/clearance").get("current") == last_id
+        cluster.submit_plan(create_plan("acme", "cancellation", replaces=[last_id]))
+        assert "current" not in cluster.read_plan(ids[0])
 
 
 def test_console_reads_the_withdrawal_of_a_kept_flight():
@@ -350,9 +382,12 @@ def test_console_reads_the_withdrawal_of_a_kept_flight():
         assert result.stdout.strip() == withdrawal_id, result
 
 
-@pytest.mark.known_bug("salvaged-amendment-blocks-emergency")
-def test_flight_that_started_in_a_lost_version_is_not_withdrawn():
-    with Cluster(region_count=1, shard_count=2) as cluster:
+@pytest.mark.parametrize(
+    "release", [None, pytest.param("0.4.0", marks=pytest.mark.known_bug("salvaged-amendment-blocks-emergency"))]
+)
+def test_flight_that_started_in_a_lost_version_is_not_withdrawn(release):
+    launcher = get_launcher(release) if release else CURRENT_LAUNCHER
+    with Cluster(region_count=1, shard_count=2, launcher=launcher) as cluster:
         kept_cells, lost_cells = cluster.group_cells_by_shard()
         cluster.run_command("backup", "--output=first.backup")
         first_id = cluster.submit_plan(create_flight("order", get_slot_start(), 900, cells=lost_cells[:1]))["id"]
@@ -360,6 +395,7 @@ def test_flight_that_started_in_a_lost_version_is_not_withdrawn():
         targets = [cluster.submit_plan(amendment)["id"]]
         withdrawal = create_plan("authority", "withdrawal", replaces=targets, unless_started=True)
         require(cluster.send_request("/v1/plans", withdrawal).status == 400, "the flight does not count as started")
+        cluster.launcher = CURRENT_LAUNCHER
         salvage_without_second_shard(cluster)
 
         assert cluster.send_request("/v1/plans", withdrawal).status == 400

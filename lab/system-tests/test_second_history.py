@@ -137,24 +137,43 @@ def test_cluster_that_0_3_0_forced_opens_whole_and_refuses_the_disk_that_it_lost
         assert "keep its data directory" in cluster.processes[lost_node].read_output()
 
 
-@pytest.mark.known_bug("forced-recoveries-share-an-epoch", is_race=True)
-def test_disk_of_the_losing_forced_recovery_of_0_3_0_is_refused():
-    """A and then B are forced without each other. A and C return with their disks of the first recovery."""
-    with Cluster(launcher=get_launcher("0.3.0")) as cluster:
-        start = get_slot_start(3600)
-        cluster.submit_plan(create_flight("common", start + 600))
-        cluster.terminate_nodes()
-        cluster.erase_disk(NODE_C)
-        for survivor in (NODE_A, NODE_B):
-            cluster.launch_nodes(survivor, options=["--force-recovery"])
-            cluster.wait_until_live(survivor)
-            cluster.start_nodes(NODE_C)
-            cluster.submit_plan(create_flight(survivor, start, units=4), node=survivor)
-            cluster.terminate_nodes(survivor, NODE_C)
-            cluster.get_data_directory(NODE_C).rename(cluster.directory / f"copy-of-{survivor}")
+def force_two_recoveries(cluster):
+    """A and then B are forced without each other. Each leaves a disk of C as copy-of-NODE."""
+    start = get_slot_start(3600)
+    cluster.submit_plan(create_flight("common", start + 600))
+    cluster.terminate_nodes()
+    cluster.erase_disk(NODE_C)
+    for survivor in (NODE_A, NODE_B):
+        cluster.launch_nodes(survivor, options=["--force-recovery"])
+        cluster.wait_until_live(survivor)
+        cluster.start_nodes(NODE_C)
+        cluster.submit_plan(create_flight(survivor, start, units=4), node=survivor)
+        cluster.terminate_nodes(survivor, NODE_C)
+        cluster.get_data_directory(NODE_C).rename(cluster.directory / f"copy-of-{survivor}")
 
-        (cluster.directory / f"copy-of-{NODE_A}").rename(cluster.get_data_directory(NODE_C))
+
+@pytest.mark.parametrize("is_winner_late", [False, True])
+def test_disks_of_two_forced_recoveries_of_0_3_0_do_not_mix(is_winner_late):
+    """C has a disk of the recovery that the group continues."""
+    with Cluster(launcher=get_launcher("0.3.0")) as cluster:
+        force_two_recoveries(cluster)
+        kept, refused = (NODE_A, NODE_B) if is_winner_late else (NODE_B, NODE_A)
+        (cluster.directory / f"copy-of-{kept}").rename(cluster.get_data_directory(NODE_C))
         cluster.launcher = CURRENT_LAUNCHER
-        cluster.launch_nodes()
-        cluster.wait_until_live(NODE_B)
-        assert poll_until(cluster.processes[NODE_A].poll, 20) == 1
+        cluster.launch_nodes(kept)
+        if is_winner_late:
+            cluster.launch_nodes(NODE_C)
+            for name in (kept, NODE_C):
+                state_file = cluster.get_data_directory(name) / "forced-recovery.json"
+                wait_until(lambda file=state_file: file.exists() and "true" in file.read_text(), 90, f"{name} confirms")
+        cluster.launch_nodes(refused)
+        assert poll_until(cluster.processes[refused].poll, 90) == 1
+        assert "forced another recovery" in cluster.processes[refused].read_output()
+
+        if not is_winner_late:
+            cluster.launch_nodes(NODE_C)
+        cluster.erase_disk(refused)
+        cluster.launch_nodes(refused)
+        cluster.wait_until_healthy()
+        plans = cluster.require_answer("/v1/plans?consistency=latest", node=refused)["plans"]
+        assert [plan["reference"] for plan in plans] == ["common", kept]

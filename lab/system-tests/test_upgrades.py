@@ -43,13 +43,8 @@ def upgrade_nodes(cluster):
     cluster.start_nodes()
 
 
-needs_upgrade_step = pytest.mark.parametrize(
-    "follows_step", [True, pytest.param(False, marks=pytest.mark.known_bug("data-of-0-2-0-needs-upgrade-steps"))]
-)
-
-
-@needs_upgrade_step
-def test_flight_keeps_its_id_after_0_2_0_lowered_the_default_noise(follows_step):
+@pytest.mark.parametrize("follows_step", [True, False])
+def test_flight_books_once_after_0_2_0_lowered_the_default_noise(follows_step):
     with Cluster(launcher=get_launcher("0.2.0")) as cluster:
         flight = create_flight("flight", cluster.get_time() + 3600)
         first_id = cluster.submit_plan(flight)["id"]
@@ -69,10 +64,19 @@ def test_flight_keeps_its_id_after_0_2_0_lowered_the_default_noise(follows_step)
             cluster.run_command("reconfigure", "airspace", *options, *cluster.list_successor_options("upgraded"))
             cluster.use_successor("upgraded")
             cluster.start_nodes()
-        assert cluster.submit_plan(flight | {"noise_db": 70}, None)["id"] == first_id
+            assert cluster.submit_plan(flight | {"noise_db": 70}, None)["id"] == first_id
+        else:
+            status, answer = cluster.send_request("/v1/plans", flight | {"noise_db": 70})
+            assert status == 400, answer
+            assert first_id in answer["error"]["message"]
+            assert cluster.submit_plan(flight)["id"] == first_id
+            new_flight = create_flight("new", cluster.get_time() + 7200)
+            assert cluster.submit_plan(new_flight)["id"] != cluster.submit_plan(new_flight | {"noise_db": 70})["id"]
 
 
-@needs_upgrade_step
+@pytest.mark.parametrize(
+    "follows_step", [True, pytest.param(False, marks=pytest.mark.known_bug("data-of-0-2-0-needs-upgrade-steps"))]
+)
 def test_plan_that_0_2_0_archived_gets_its_verdict(follows_step):
     with Cluster(launcher=get_launcher("0.2.0"), clock_offset_seconds=-3 * DAY_SECONDS) as cluster:
         flight = create_flight("flight", cluster.get_time() + 600)

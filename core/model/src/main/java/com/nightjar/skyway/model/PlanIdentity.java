@@ -43,9 +43,13 @@ public final class PlanIdentity {
       return saved.id().equals(plan.id()) || wasDefaultSince(savedNoiseDb, savedPosition, airspace);
     }
     return noiseDb == savedNoiseDb
-        || (savedNoiseDb == Noise.UNSTATED
-            && !PlanCodec.hasRuleVersion(saved.content(), RuleVersion.V1)
-            && wasDefaultSince(noiseDb, savedPosition, airspace));
+        || (dependsOnEarlierDefault(saved) && wasDefaultSince(noiseDb, savedPosition, airspace));
+  }
+
+  /** Returns whether a plan that states an earlier default can repeat {@code saved}. */
+  public static boolean dependsOnEarlierDefault(EncodedPlan saved) {
+    return PlanCodec.decodeNoiseDb(saved.content()) == Noise.UNSTATED
+        && !PlanCodec.hasRuleVersion(saved.content(), RuleVersion.V1);
   }
 
   public static @Nullable DecidedPlan findSavedPlan(

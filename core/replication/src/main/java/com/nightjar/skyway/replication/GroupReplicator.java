@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Connects the parts of one member, and fixes the order in which they run. */
 final class GroupReplicator implements Replicator {
@@ -94,6 +95,11 @@ final class GroupReplicator implements Replicator {
   public void replayRecord(long sequence, ByteBuffer record) {
     requireStarted(false, "replayRecord");
     replay.replayRecord(sequence, record);
+  }
+
+  @Override
+  public @Nullable ForcedRecovery findForcedRecovery() {
+    return replay.findForcedRecovery();
   }
 
   @Override

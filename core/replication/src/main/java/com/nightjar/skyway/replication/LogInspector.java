@@ -51,7 +51,7 @@ public final class LogInspector {
         input.get();
         yield 0;
       }
-      case RecordFormat.FORCED_RECOVERY -> RecordFormat.readLossBound(input);
+      case RecordFormat.FORCED_RECOVERY -> ForcedRecovery.readFrom(input).lossBound();
       case RecordFormat.RESUMPTION_COUNT -> {
         input.getLong();
         yield 0;

@@ -3,6 +3,7 @@ package com.nightjar.skyway.replication;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rebuilds the member's state from log records. The write-ahead log may have dropped any prefix
@@ -22,6 +23,7 @@ final class LogReplay {
 
   private long firstSequence = -1;
   private boolean hasCheckpoint;
+  private @Nullable ForcedRecovery forcedRecovery;
 
   LogReplay(MemberState member, List<StreamReplica> streams) {
     this.member = member;
@@ -43,6 +45,10 @@ final class LogReplay {
     } catch (BufferUnderflowException e) {
       throw new MalformedDataException("log record " + sequence + " ends in a field", e);
     }
+  }
+
+  @Nullable ForcedRecovery findForcedRecovery() {
+    return forcedRecovery;
   }
 
   /** Reports the logs to the listener. A log that lost its checkpoint counts as an empty one. */
@@ -78,9 +84,10 @@ final class LogReplay {
     switch (code) {
       case RecordFormat.MEMBER -> replayMember(input);
       case RecordFormat.WITNESS -> member.isWitness = input.get() != 0;
-      case RecordFormat.FORCED_RECOVERY ->
-          member.originPosition =
-              Math.max(member.originPosition, RecordFormat.readLossBound(input));
+      case RecordFormat.FORCED_RECOVERY -> {
+        forcedRecovery = ForcedRecovery.readFrom(input);
+        member.originPosition = Math.max(member.originPosition, forcedRecovery.lossBound());
+      }
       case RecordFormat.RESUMPTION_COUNT ->
           member.resumptionCount = FieldCodec.readUnsigned(input, "resumptionCount");
       case RecordFormat.MACHINES ->

@@ -14,7 +14,7 @@ import java.nio.ByteBuffer;
  *   <li>BASE: a stream and the base through which its log has been dropped.
  *   <li>WITNESS: whether a recovery has ended with this log. Version 1 lacks this operation.
  *   <li>FENCE: a stream, its fence and its commit limit.
- *   <li>FORCED_RECOVERY: four longs, which only release 0.3.0 wrote. See {@link #readLossBound}.
+ *   <li>FORCED_RECOVERY: a {@link ForcedRecovery}, which only release 0.3.0 wrote.
  *   <li>RESUMPTION_COUNT: how often a {@link Resumption} has happened, if at all.
  *   <li>MACHINES: the machine incarnations, in an even group from cluster version 6.
  * </ul>
@@ -34,18 +34,6 @@ final class RecordFormat {
   static final byte MACHINES = 10;
 
   private RecordFormat() {}
-
-  /**
-   * Reads a FORCED_RECOVERY operation, and returns the position through which the log may lack
-   * entries that other shards have. Only a store through that position is complete.
-   */
-  static long readLossBound(ByteBuffer input) {
-    FieldCodec.readUnsigned(input, "epoch");
-    FieldCodec.readUnsigned(input, "timeMicros");
-    long lossBound = FieldCodec.readUnsigned(input, "lossBound");
-    FieldCodec.readUnsigned(input, "tailHash");
-    return lossBound;
-  }
 
   static long readVersion(ByteBuffer input) {
     return FieldCodec.requireRange("record version", input.get(), FIRST_VERSION, VERSION);

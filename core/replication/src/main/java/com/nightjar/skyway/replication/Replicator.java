@@ -2,6 +2,7 @@ package com.nightjar.skyway.replication;
 
 import java.nio.ByteBuffer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One member's deterministic replication state machine. Member i owns stream i. One thread makes
@@ -13,6 +14,9 @@ import java.util.function.Supplier;
 public interface Replicator {
   /** Replays one log record. All records are replayed in order before {@link #startRecovery}. */
   void replayRecord(long sequence, ByteBuffer record);
+
+  /** Returns the last one in the replayed records. The first truncation of the log drops it. */
+  @Nullable ForcedRecovery findForcedRecovery();
 
   /** Sets the record that the last process of this member stored since the machine booted. */
   void setRestartRecord(RestartRecord record);

@@ -23,6 +23,7 @@ import com.nightjar.skyway.server.cluster.StartPositions;
 import com.nightjar.skyway.server.maintenance.BackupChain;
 import com.nightjar.skyway.server.maintenance.BackupFile;
 import com.nightjar.skyway.storage.Directories;
+import com.nightjar.skyway.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,6 +32,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -83,6 +85,23 @@ final class SalvageBackupTest {
     cluster = successor;
 
     assertThat(salvageCluster(drillBackup).findPlan(foreign.getId())).isNull();
+  }
+
+  @Test
+  void readsBackupOfItsOwnSuccessorUpToThatRestore() throws Exception {
+    ModelCluster original = cluster;
+    DecidedPlan own = cluster.submitPlan(createFlight("own", 0, 0, List.of()));
+    Path backup = writeBackup("backup");
+    cluster.clock.unixMicros += 1_000_000;
+    cluster = cluster.restoreCluster(List.of(backup), directory.resolve("drill"), null);
+    DecidedPlan foreign = cluster.submitPlan(createFlight("drill", 0, 120, List.of()));
+    Path drillBackup = writeBackup("drill-backup");
+    cluster = original;
+
+    SalvageResult result = salvageCluster(drillBackup);
+
+    assertThat(result.findPlan(own.getId())).isNotNull();
+    assertThat(result.findPlan(foreign.getId())).isNull();
   }
 
   @Test
@@ -181,6 +200,37 @@ final class SalvageBackupTest {
   }
 
   @Test
+  void ignoresPlaceholderThatFailedAdoptionHasLeftInTheStores() throws Exception {
+    for (Topology.Node node : cluster.directory.getTopology().nodes()) {
+      cluster.writeStores(node);
+    }
+    cluster.changeConfiguration(DamagedZones.NONE, "lost");
+    Path full = writeBackup("full");
+    cluster.changeConfiguration(DamagedZones.NONE, "kept");
+    Path incremental = directory.resolve("incremental");
+    cluster.writeBackup(incremental, new BackupFile(full));
+    Path first = salvageCluster(incremental).backup.getPath();
+    Path moved = directory.resolve("moved");
+    DurableFiles.copyDirectory(cluster.dataRoot, moved);
+    cluster.clock.unixMicros += 1_000_000;
+    Path adopted = cluster.restoreCluster(List.of(first), directory.resolve("new"), moved).dataRoot;
+    // An adoption appends to these files through hard links.
+    try (Stream<Path> files = Files.walk(adopted)) {
+      for (Path file :
+          files.filter(path -> path.getFileName().toString().startsWith("plans.")).toList()) {
+        Files.write(cluster.dataRoot.resolve(adopted.relativize(file)), Files.readAllBytes(file));
+      }
+    }
+
+    SalvageResult second =
+        cluster.salvageCluster(List.of(full, incremental), directory.resolve("second"));
+
+    assertThat(second.getConfiguration().listVersions())
+        .extracting(Configuration.Version::reference)
+        .containsExactly("lost", "kept", "salvage");
+  }
+
+  @Test
   void continuesWithoutArchiveOnceItIsStatedLost() throws Exception {
     List<DecidedPlan> freezes = new ArrayList<>();
     for (int metro : new int[] {0, 3}) {
@@ -208,6 +258,8 @@ final class SalvageBackupTest {
         .isEqualTo(result.backup.getBase().range());
     assertThat(result.report.cut())
         .isLessThan(Positions.formatPosition(freezes.getLast().position()));
+    new BackupChain(List.of(directory.resolve("lost" + BackupChain.ARCHIVE_SUFFIX)))
+        .requireReach(result.backup.getBase());
   }
 
   /** Without its index, the store does not tell which plans the archive keeps. */

@@ -60,8 +60,15 @@ public final class ClusterDirectory {
   public static ClusterDirectory create(
       Path path, Topology topology, Airspace airspace, ShardMap shardMap, boolean isSecure)
       throws IOException, GeneralSecurityException {
+    return create(path, UUID.randomUUID(), topology, airspace, shardMap, isSecure);
+  }
+
+  /** Like the other overload, with the new {@code id}. */
+  public static ClusterDirectory create(
+      Path path, UUID id, Topology topology, Airspace airspace, ShardMap shardMap, boolean isSecure)
+      throws IOException, GeneralSecurityException {
     requireUsableNodes(topology);
-    ClusterLayouts layouts = createFirstLayouts(UUID.randomUUID(), topology, airspace, shardMap);
+    ClusterLayouts layouts = createFirstLayouts(id, topology, airspace, shardMap);
     ClusterManifest manifest =
         new ClusterManifest(
             ClusterVersion.LATEST.getNumber(),
@@ -133,6 +140,16 @@ public final class ClusterDirectory {
   /** Returns the cluster version before any finalization. */
   public int getInitialVersion() {
     return manifest.formatVersion();
+  }
+
+  /**
+   * A successor that release 0.2.0 built has no record of its predecessor's default noise. All
+   * releases before 0.4.0 have one initial version.
+   */
+  public long getUnknownNoiseThrough() {
+    return getInitialVersion() == ClusterVersion.FIRST_NUMBER
+        ? getOrigin().position()
+        : Positions.ORIGIN;
   }
 
   /** Stores the hosts and ports of {@code source}. */

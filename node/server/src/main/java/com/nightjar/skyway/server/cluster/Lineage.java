@@ -7,6 +7,7 @@ import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.server.cluster.ClusterOrigin.LostRange;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,21 @@ public record Lineage(
   public record Owner(UUID clusterId, long originPosition) {
     public static Owner readFrom(BinaryReader reader) {
       return new Owner(new UUID(reader.readLong(), reader.readLong()), reader.readLong());
+    }
+
+    /** Returns a new id for which {@link #isSuccessorOf} holds with {@link #clusterId}. */
+    public UUID createSuccessorId() {
+      return deriveId(clusterId, UUID.randomUUID().getMostSignificantBits());
+    }
+
+    /** Returns whether a release from 0.5.0 on has built the owner from that cluster's history. */
+    public boolean isSuccessorOf(UUID predecessorId) {
+      return clusterId.equals(deriveId(predecessorId, clusterId.getMostSignificantBits()));
+    }
+
+    private static UUID deriveId(UUID predecessorId, long randomBits) {
+      byte[] name = (predecessorId + "/" + randomBits).getBytes(StandardCharsets.UTF_8);
+      return new UUID(randomBits, UUID.nameUUIDFromBytes(name).getLeastSignificantBits());
     }
 
     public void writeTo(BinaryWriter writer) {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * The settings of one node's APIs.
  *
  * @param originPosition the end of the history that the cluster took over from a predecessor
+ * @param unknownNoiseThrough the position through which the default noise level has no record
  * @param datagramBytesSource returns the size of a full datagram to each peer, or 0 for TCP
  * @param security null in an insecure cluster
  * @param sampleFile keeps the sample of the traffic across restarts, unless it is null
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public record ApiConfig(
     LayoutService layouts,
     long originPosition,
+    long unknownNoiseThrough,
     Supplier<Lineage> lineageSource,
     Supplier<Map<String, Integer>> datagramBytesSource,
     String nodeName,
@@ -35,6 +37,7 @@ public record ApiConfig(
   public ApiConfig(
       LayoutService layouts,
       long originPosition,
+      long unknownNoiseThrough,
       Supplier<Lineage> lineageSource,
       Supplier<Map<String, Integer>> datagramBytesSource,
       String nodeName,
@@ -44,6 +47,7 @@ public record ApiConfig(
     this(
         layouts,
         originPosition,
+        unknownNoiseThrough,
         lineageSource,
         datagramBytesSource,
         nodeName,

@@ -6,9 +6,11 @@ import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.DamagedZones;
 import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.DelayedFlights;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanIdentity;
 import com.nightjar.skyway.model.Positions;
@@ -21,6 +23,7 @@ import com.nightjar.skyway.replica.ReplicaService;
 import com.nightjar.skyway.server.request.RemovedPlans;
 import com.nightjar.skyway.server.request.ReplicaCalls;
 import com.nightjar.skyway.server.request.RequestContext;
+import com.nightjar.skyway.server.request.Workers;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -33,8 +36,11 @@ public final class SalvageGuard {
   private final ApiConfig config;
   private final ReplicaService replica;
   private final ReplicaCalls calls;
+  private final Workers workers;
 
-  public SalvageGuard(ApiConfig config, ReplicaService replica, ReplicaCalls calls) {
+  public SalvageGuard(
+      ApiConfig config, ReplicaService replica, ReplicaCalls calls, Workers workers) {
+    this.workers = workers;
     this.config = config;
     this.replica = replica;
     this.calls = calls;
@@ -59,7 +65,10 @@ public final class SalvageGuard {
             ? PlanIdentity.listLookupIds(encoded, config.layouts().getAirspace())
             : List.of(encoded.id());
     ids.forEach(getRestoredConfiguration()::requireNotLostAndReplaced);
-    if (context.isResent() || plan.isEmergency() || !mayBeDamaged(encoded.id(), plan)) {
+    if (context.isResent()) {
+      return mayPrecedeLostBooking(encoded.id(), plan) ? checkDelays(context, plan, ids) : null;
+    }
+    if (plan.isEmergency() || !mayBeDamaged(encoded.id(), plan)) {
       return null;
     }
     return RemovedPlans.readPlansOrStubs(
@@ -71,6 +80,41 @@ public final class SalvageGuard {
             saved.isEmpty() && mayBeDamaged(encoded.id(), plan)
                 ? checkAmendment(context, plan)
                 : CompletableFuture.completedFuture(null));
+  }
+
+  private boolean mayPrecedeLostBooking(PlanId id, Plan plan) {
+    return getRestoredConfiguration().hasLostAndReplacedPlans(id.getHomeZone())
+        && plan.replaces().isEmpty()
+        && plan.constraints().isEmpty();
+  }
+
+  /** A lost flight may be an excluded attempt of a request that booked it with a delay. */
+  private CompletableFuture<?> checkDelays(RequestContext context, Plan flight, List<PlanId> ids) {
+    return RemovedPlans.readPlansOrStubs(
+            calls, context, ids, ReadBound.ofSession(context.session()))
+        .thenAcceptAsync(
+            saved -> {
+              if (saved.isEmpty()) {
+                requireNoReplacedDelay(flight);
+              }
+            },
+            workers.getExecutor(context))
+        .thenRunAsync(() -> {}, context.executor());
+  }
+
+  private void requireNoReplacedDelay(Plan flight) {
+    Airspace airspace = config.layouts().getAirspace();
+    for (int slotCount = 1; slotCount <= DelayedFlights.MAX_DELAY_SLOT_COUNT; slotCount++) {
+      long delaySeconds = airspace.getSlotStartSeconds(slotCount);
+      Plan delayed = DelayedFlights.delayFlight(flight, delaySeconds);
+      for (PlanId id : PlanIdentity.listIds(PlanCodec.encodePlan(delayed, airspace), airspace)) {
+        if (replica.getConfiguration().isLostAndReplaced(id)) {
+          throw RequestException.createInvalid(
+              "a salvage lost plan %s, which is this flight with a delay of %d s, but kept a plan that replaces it; a separate flight needs its own reference",
+              id, delaySeconds);
+        }
+      }
+    }
   }
 
   /** A saved flight may leave a freeze, and keep what it holds in the damaged zones. */

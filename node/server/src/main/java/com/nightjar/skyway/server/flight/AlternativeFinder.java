@@ -8,6 +8,7 @@ import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.AirspaceRules;
 import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.DelayedFlights;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanValidator;
@@ -203,14 +204,13 @@ final class AlternativeFinder {
                         reservation.layerMask(),
                         layerOffset,
                         layerOffset != 0 && isClimb(reservation, window)),
-                    reservation.window().shiftWindow(delaySeconds * Window.NANOS_PER_SECOND)))
+                    reservation.window()))
             .toList();
     return new Alternative(
         delaySeconds,
         layerOffset,
-        flight
-            .withEffects(reservations, List.of(), flight.replaces())
-            .withOptions(flight.options().withAmendment(null)));
+        DelayedFlights.delayFlight(
+            flight.withEffects(reservations, List.of(), flight.replaces()), delaySeconds));
   }
 
   /** A take-off or landing keeps its connection to the ground. */

@@ -5,6 +5,7 @@ import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.DelayedFlights;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.FilingDeadline;
 import com.nightjar.skyway.model.Plan;
@@ -49,7 +50,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DelayedFiling {
   /** Each delay costs a lookup. */
-  static final int MAX_DELAY_SLOT_COUNT = 120;
+  static final int MAX_DELAY_SLOT_COUNT = DelayedFlights.MAX_DELAY_SLOT_COUNT;
 
   /** The wait for the verdicts of all candidates together. */
   private static final long WAIT_MILLIS = 60_000;

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.maintenance;
 
+import com.nightjar.skyway.membership.ProvisionalSuspensions;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.model.DecidedPlan;
@@ -20,6 +21,7 @@ import com.nightjar.skyway.server.cluster.ClusterOrigin;
 import com.nightjar.skyway.server.cluster.Lineage;
 import com.nightjar.skyway.server.cluster.SecurityFiles;
 import com.nightjar.skyway.server.cluster.TokenKeys;
+import com.nightjar.skyway.server.runtime.GossipedValue;
 import com.nightjar.skyway.server.security.IssuerFiles;
 import com.nightjar.skyway.sharding.ShardBalancer;
 import com.nightjar.skyway.storage.DataDirectory;
@@ -212,6 +214,10 @@ public record ClusterBuilder(
     ClusterDirectory cluster =
         ClusterDirectory.create(
             path,
+            history.findLineage() instanceof Lineage lineage
+                    && lineage.owner() instanceof Lineage.Owner owner
+                ? owner.createSuccessorId()
+                : UUID.randomUUID(),
             topology,
             new Airspace(
                 airspace
@@ -280,6 +286,7 @@ public record ClusterBuilder(
   private StateSummary writeDataDirectories(
       History history, ClusterDirectory cluster, Path dataRoot) throws IOException {
     try (Resources resources = new Resources()) {
+      ProvisionalSuspensions suspensions = history.readSuspensions();
       TreeMap<Integer, List<DataDirectory>> directoriesByPartition = new TreeMap<>();
       for (Topology.Node node : topology.nodes()) {
         if (region == null || region.equals(node.region())) {
@@ -287,6 +294,8 @@ public record ClusterBuilder(
               resources.addResource(
                   DataDirectory.open(dataRoot.resolve(node.name()), cluster.createIdentity(node)));
           Files.createDirectories(directory.getLogDirectory());
+          var _ =
+              GossipedValue.openSuspensions(dataRoot.resolve(node.name())).mergeValue(suspensions);
           for (int partition : cluster.getShardMap().listShardPartitions(node.shard())) {
             directoriesByPartition
                 .computeIfAbsent(partition, _ -> new ArrayList<>())

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.maintenance;
 
+import com.nightjar.skyway.membership.ProvisionalSuspensions;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.BinaryReader;
 import com.nightjar.skyway.model.BinaryWriter;
@@ -87,6 +88,11 @@ public interface History {
   /** Returns null if the source does not record it, as a backup before format 3. */
   default @Nullable Lineage findLineage() throws IOException {
     return null;
+  }
+
+  /** Only data directories have them. */
+  default ProvisionalSuspensions readSuspensions() throws IOException {
+    return ProvisionalSuspensions.NONE;
   }
 
   /** Returns null unless the history is the result of a salvage. */

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.maintenance;
 
+import com.nightjar.skyway.membership.ProvisionalSuspensions;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.ArchivedRange;
 import com.nightjar.skyway.model.Configuration;
@@ -14,6 +15,7 @@ import com.nightjar.skyway.server.cluster.ClusterDirectory;
 import com.nightjar.skyway.server.cluster.Lineage;
 import com.nightjar.skyway.server.cluster.NodeDirectory;
 import com.nightjar.skyway.server.cluster.StartPositions;
+import com.nightjar.skyway.server.runtime.GossipedValue;
 import com.nightjar.skyway.storage.DataDirectory;
 import com.nightjar.skyway.storage.DiskPlanStore;
 import com.nightjar.skyway.storage.LogReader;
@@ -94,6 +96,17 @@ public final class StoppedCluster implements History, Closeable {
   @Override
   public Lineage findLineage() throws IOException {
     return StoppedLineage.findLineage(cluster, startPositions, this);
+  }
+
+  @Override
+  public ProvisionalSuspensions readSuspensions() throws IOException {
+    ProvisionalSuspensions merged = ProvisionalSuspensions.NONE;
+    for (Topology.Node node : cluster.getTopology().nodes()) {
+      merged =
+          merged.mergeSuspensions(
+              GossipedValue.openSuspensions(dataRoot.resolve(node.name())).getValue());
+    }
+    return merged;
   }
 
   @Override

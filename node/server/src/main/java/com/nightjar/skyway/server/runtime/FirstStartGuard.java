@@ -9,6 +9,7 @@ import com.nightjar.skyway.replica.status.StatusRegistry;
 import com.nightjar.skyway.replication.RecoveryStatus;
 import com.nightjar.skyway.server.cluster.Lineage;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -182,7 +183,9 @@ final class FirstStartGuard {
     groupPoll =
         gossip
             .readStartStates(peers)
-            .thenCompose(_ -> confirmPresentTime(peers))
+            .thenCompose(states ->
+                confirmPresentTime(peers)
+                    .thenApply(isComplete -> isComplete && states.size() == peers.size()))
             .exceptionally(_ -> false);
     return false;
   }
@@ -194,11 +197,7 @@ final class FirstStartGuard {
         .thenApply(peerStates -> {
           List<RestoredStart.MemberState> states = new ArrayList<>(peerStates);
           states.add(findMemberState());
-          if (states.contains(RestoredStart.MemberState.LOADING)) {
-            return false;
-          }
-          restoredStart.recordMemberStates(timeNanos, states);
-          return true;
+          return restoredStart.recordMemberStates(timeNanos, states, peers.size() + 1);
         });
   }
 
@@ -245,7 +244,7 @@ final class FirstStartGuard {
             () -> topology.getShard(topology.findNodeIndex(settings.nodeName())),
             oldest.getRegistry().getReport().replication(),
             settings.cluster().getInitialVersion() > ClusterVersion.FIRST_NUMBER);
-      } catch (IOException exception) {
+      } catch (IOException | UncheckedIOException exception) {
         failure.reportFailure("cannot write start-position", exception);
       }
     }

@@ -12,6 +12,7 @@ import com.nightjar.skyway.replica.ReplicaService;
 import com.nightjar.skyway.replica.message.RemotePredecessor;
 import com.nightjar.skyway.replica.message.SequencerMessage;
 import com.nightjar.skyway.replica.status.StatusRegistry;
+import com.nightjar.skyway.replication.ForcedRecovery;
 import com.nightjar.skyway.replication.ReplicationStatus;
 import com.nightjar.skyway.server.cluster.ClusterOrigin;
 import com.nightjar.skyway.server.cluster.DiskHistory;
@@ -146,6 +147,11 @@ final class GenerationRuntime {
 
   Layout getLayout() {
     return layout;
+  }
+
+  /** It must precede {@link #startReplica}. */
+  @Nullable ForcedRecovery findForcedRecovery() {
+    return replica.sequencer().findForcedRecovery();
   }
 
   StoreRepair getStoreRepair() {

@@ -3,6 +3,7 @@ package com.nightjar.skyway.server.runtime;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.nightjar.skyway.api.ResponseJson;
+import com.nightjar.skyway.membership.ProvisionalSuspensions;
 import com.nightjar.skyway.storage.DurableFiles;
 import com.nightjar.skyway.storage.SmallFiles;
 import java.io.IOException;
@@ -18,7 +19,7 @@ import org.slf4j.LoggerFactory;
  * A value in a node's data directory that only grows, by merging. Peers adopt whatever a node has
  * read, and can never take it back, so a file that fails its checksum counts as empty. Thread-safe.
  */
-final class GossipedValue<T> {
+public final class GossipedValue<T> {
   /** Covers the other fields. Release 0.4.0 neither reads nor writes it. */
   private static final String CHECKSUM_FIELD = "checksum";
 
@@ -43,17 +44,26 @@ final class GossipedValue<T> {
     }
   }
 
+  public static GossipedValue<ProvisionalSuspensions> openSuspensions(Path dataDirectory)
+      throws IOException {
+    return new GossipedValue<>(
+        dataDirectory.resolve("suspensions.json"),
+        ProvisionalSuspensions.class,
+        ProvisionalSuspensions.NONE,
+        ProvisionalSuspensions::mergeSuspensions);
+  }
+
   /** Returns whether the start found a damaged file, whose content only the peers still have. */
   boolean wasDamaged() {
     return wasDamaged;
   }
 
-  T getValue() {
+  public T getValue() {
     return value;
   }
 
   /** Returns the result, which is durable. */
-  synchronized T mergeValue(T other) {
+  public synchronized T mergeValue(T other) {
     T merged = merge.apply(value, other);
     if (!merged.equals(value)) {
       try {

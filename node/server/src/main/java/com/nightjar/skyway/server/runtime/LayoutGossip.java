@@ -12,14 +12,13 @@ import com.nightjar.skyway.server.transport.LayoutDocument;
 import com.nightjar.skyway.server.transport.PeerAddress;
 import com.nightjar.skyway.server.transport.PeerListener;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalInt;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +26,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -48,7 +48,8 @@ final class LayoutGossip {
       int clusterVersion,
       NodeMoves moves,
       ProvisionalSuspensions suspensions,
-      RestoredStart.@Nullable MemberState startState) {}
+      RestoredStart.@Nullable MemberState startState,
+      ForcedRecoveryGuard.@Nullable State forcedRecovery) {}
 
   private record MoveNotice(UUID clusterId, NodeMoves.Move move) {}
 
@@ -57,6 +58,7 @@ final class LayoutGossip {
   private final IntSupplier storedGeneration;
   private final StartedShards startedShards;
   private final RestoredStart restoredStart;
+  private final ForcedRecoveryGuard forcedRecoveries;
   private final ClusterFence fence;
   private final VersionManager versions;
   private final MoveRegistry moves;
@@ -73,6 +75,7 @@ final class LayoutGossip {
       IntSupplier storedGeneration,
       StartedShards startedShards,
       RestoredStart restoredStart,
+      ForcedRecoveryGuard forcedRecoveries,
       ClusterFence fence,
       VersionManager versions,
       MoveRegistry moves,
@@ -83,6 +86,7 @@ final class LayoutGossip {
     this.reports = reports;
     this.versions = versions;
     this.fence = fence;
+    this.forcedRecoveries = forcedRecoveries;
     this.restoredStart = restoredStart;
     this.startedShards = startedShards;
     this.listener = listener;
@@ -160,7 +164,8 @@ final class LayoutGossip {
                 .map(node ->
                     CompletableFuture.runAsync(
                         () ->
-                            readGeneration(node)
+                            readSummary(node)
+                                .map(Summary::storedGeneration)
                                 .ifPresent(
                                     generation -> generationsByNode.put(node.name(), generation)),
                         Thread::startVirtualThread))
@@ -171,40 +176,46 @@ final class LayoutGossip {
     return Map.copyOf(generationsByNode);
   }
 
-  /** Asks {@code members} for their states. It fails unless all answer for this cluster. */
+  /** Yields the states of those of {@code members} that answer. */
   CompletableFuture<List<RestoredStart.MemberState>> readStartStates(List<Topology.Node> members) {
-    List<CompletableFuture<RestoredStart.MemberState>> states =
+    // Release 0.4.0 reports no state.
+    return readSummaries(
+        members,
+        summary ->
+            Objects.requireNonNullElse(summary.startState(), RestoredStart.MemberState.STARTED));
+  }
+
+  /** Returns the states of those of {@code members} that answer. */
+  List<ForcedRecoveryGuard.State> readForcedRecoveries(List<Topology.Node> members) {
+    return readSummaries(
+            members,
+            summary ->
+                Objects.requireNonNullElse(
+                    summary.forcedRecovery(), ForcedRecoveryGuard.State.NONE))
+        .join();
+  }
+
+  /** Omits the members that do not answer in time, or not for this cluster. */
+  private <T> CompletableFuture<List<T>> readSummaries(
+      List<Topology.Node> members, Function<Summary, T> selectValue) {
+    List<CompletableFuture<Optional<T>>> values =
         members.stream()
             .map(member ->
                 CompletableFuture.supplyAsync(
-                    () -> readStartState(member), Thread::startVirtualThread))
+                        () -> readSummary(member).map(selectValue), Thread::startVirtualThread)
+                    .completeOnTimeout(
+                        Optional.empty(), READ_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS))
             .toList();
-    return CompletableFuture.allOf(states.toArray(CompletableFuture[]::new))
-        .orTimeout(READ_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-        .thenApply(_ -> states.stream().map(CompletableFuture::join).toList());
+    return CompletableFuture.allOf(values.toArray(CompletableFuture[]::new))
+        .thenApply(_ -> values.stream().flatMap(value -> value.join().stream()).toList());
   }
 
-  private RestoredStart.MemberState readStartState(Topology.Node member) {
+  private Optional<Summary> readSummary(Topology.Node node) {
     try {
-      Summary summary = queryPeer(createAddress(member), LayoutDocument.SUMMARY, Summary.class);
-      if (!summary.layouts().clusterId().equals(ownLayouts.get().clusterId())) {
-        throw new IOException(member.name() + " belongs to another cluster");
-      }
-      // Release 0.4.0 reports no state.
-      return Objects.requireNonNullElse(summary.startState(), RestoredStart.MemberState.STARTED);
-    } catch (IOException error) {
-      throw new UncheckedIOException(error);
-    }
-  }
-
-  private OptionalInt readGeneration(Topology.Node node) {
-    try {
-      Summary summary = queryPeer(createAddress(node), LayoutDocument.SUMMARY, Summary.class);
-      return summary.layouts().clusterId().equals(ownLayouts.get().clusterId())
-          ? OptionalInt.of(summary.storedGeneration())
-          : OptionalInt.empty();
+      return Optional.of(queryPeer(createAddress(node), LayoutDocument.SUMMARY, Summary.class))
+          .filter(summary -> summary.layouts().clusterId().equals(ownLayouts.get().clusterId()));
     } catch (IOException | CompletionException _) {
-      return OptionalInt.empty();
+      return Optional.empty();
     }
   }
 
@@ -224,7 +235,8 @@ final class LayoutGossip {
         versions.getState().active(),
         moves.getMoves(),
         suspensions.getValue(),
-        restoredStart.getMemberState());
+        restoredStart.getMemberState(),
+        forcedRecoveries.getState());
   }
 
   /** {@code mergeListener} gets the name of {@code node} once its suspensions are merged. */

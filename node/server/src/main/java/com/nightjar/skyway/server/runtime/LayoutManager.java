@@ -14,6 +14,7 @@ import com.nightjar.skyway.membership.StageReports;
 import com.nightjar.skyway.model.ClusterVersion;
 import com.nightjar.skyway.model.LayoutEdit;
 import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.replication.ForcedRecovery;
 import com.nightjar.skyway.server.cluster.Lineage;
 import com.nightjar.skyway.server.cluster.NodeDirectory;
 import com.nightjar.skyway.server.cluster.NodeLayoutCopy;
@@ -87,6 +88,7 @@ final class LayoutManager {
   private final SuspensionRefresher suspensionRefresher;
   private final Generations generations;
   private final FirstStartGuard firstStart;
+  private final ForcedRecoveryGuard forcedRecoveries;
   private final AtomicBoolean isPollRequested = new AtomicBoolean(true);
   private int remainingPollCount;
   private ProvisionalSuspensions lastSuspensions = ProvisionalSuspensions.NONE;
@@ -118,12 +120,7 @@ final class LayoutManager {
     layouts = directory.readSurvivingLayouts(settings.cluster());
     moves = new MoveRegistry(settings, layouts, failure);
     layouts = moves.applyMoves(layouts);
-    suspensions =
-        new GossipedValue<>(
-            directory.root().resolve("suspensions.json"),
-            ProvisionalSuspensions.class,
-            ProvisionalSuspensions.NONE,
-            ProvisionalSuspensions::mergeSuspensions);
+    suspensions = GossipedValue.openSuspensions(directory.root());
     StartedShards startedShards = new StartedShards(directory.root());
     RestoredStart restoredStart =
         new RestoredStart(
@@ -135,6 +132,7 @@ final class LayoutManager {
     storedHistory = new StoredHistory(directory, layouts.clusterId());
     versions = new VersionManager(settings, listener, failure);
     ClusterFence fence = new ClusterFence(settings, failure);
+    forcedRecoveries = new ForcedRecoveryGuard(directory.root());
     gossip =
         new LayoutGossip(
             listener,
@@ -143,6 +141,7 @@ final class LayoutManager {
             this::findStoredGeneration,
             startedShards,
             restoredStart,
+            forcedRecoveries,
             fence,
             versions,
             moves,
@@ -196,6 +195,10 @@ final class LayoutManager {
             startedShards,
             restoredStart,
             hasStartedBefore);
+    GenerationRuntime oldest = generations.listReplicas().getFirst();
+    if (oldest.findForcedRecovery() instanceof ForcedRecovery recovery) {
+      forcedRecoveries.recordRecovery(oldest.getLayout().id(), recovery);
+    }
     historyExchange.startServing(generations);
     versions.startReporting(this);
     storedHistory.recordLayouts(layouts, generations);
@@ -289,7 +292,11 @@ final class LayoutManager {
   }
 
   /** Starts the replicas and the periodic check. */
-  void startReplicas() {
+  void startReplicas() throws IOException {
+    forcedRecoveries.waitForConfirmation(
+        generations.listReplicas().getFirst().getLayout(),
+        settings.nodeName(),
+        gossip::readForcedRecoveries);
     submitTask(
             () -> {
               firstStart.blockUntilChecked();

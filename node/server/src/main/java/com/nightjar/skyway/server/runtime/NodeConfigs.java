@@ -156,6 +156,7 @@ final class NodeConfigs {
     return new ApiConfig(
         layouts,
         cluster.getOrigin().position(),
+        cluster.getUnknownNoiseThrough(),
         layouts::getLineage,
         listener::getDatagramBytesByPeer,
         settings.nodeName(),

@@ -7,6 +7,7 @@ import com.nightjar.skyway.server.cluster.Lineage;
 import com.nightjar.skyway.server.cluster.NodeDirectory;
 import com.nightjar.skyway.server.cluster.StartPositions;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -53,7 +54,7 @@ final class RestoredStart {
   private volatile Lineage lineage;
   private volatile long beforeStartNanos = System.nanoTime();
 
-  /** Whether every member has confirmed that {@link #beforeStartNanos} precedes the first start. */
+  /** Whether the members have confirmed that {@link #beforeStartNanos} precedes the first start. */
   private volatile boolean isTimeConfirmed;
 
   private volatile boolean hasOwnPosition;
@@ -63,6 +64,11 @@ final class RestoredStart {
 
   /** The launch of a node that may have missed the start position, or else the origin. */
   private volatile long lateLaunchPosition = Positions.ORIGIN;
+
+  private record FirstLaunch(long position) {}
+
+  /** That launch, if it was the node's first. The founder may stay down beyond the polls. */
+  private final GossipedValue<FirstLaunch> firstLaunch;
 
   RestoredStart(
       Lineage restoredLineage,
@@ -78,20 +84,29 @@ final class RestoredStart {
     lineage = restoredLineage;
     this.originPosition = originPosition;
     remainingPollCount.set(lineage.lostRanges().isEmpty() ? 0 : POLL_COUNT);
+    firstLaunch =
+        new GossipedValue<>(
+            directory.root().resolve("first-launch.json"),
+            FirstLaunch.class,
+            new FirstLaunch(Positions.ORIGIN),
+            (stored, other) -> stored.position() == Positions.ORIGIN ? other : stored);
     storedPositions = directory.readStartPositions();
     addPositions(storedPositions);
   }
 
   /**
    * A shard in an unknown state may have started earlier, which makes the extension ambiguous. So
-   * is the time until this node's launch, while it polls for a founder's position.
+   * is the time until this node's launch, while it lacks a founder's position.
    */
   Lineage getLineage(BooleanSupplier isEveryShardKnown) {
-    if (remainingPollCount.get() > 0
-        && lateLaunchPosition > originPosition
+    long launchPosition =
+        Math.max(
+            firstLaunch.getValue().position(),
+            remainingPollCount.get() > 0 ? lateLaunchPosition : Positions.ORIGIN);
+    if (launchPosition > originPosition
         && getPositions().findLowestPosition() == Positions.ORIGIN) {
       return restoredLineage.withAmbiguousRanges(
-          restoredLineage.extendLoss(originPosition, lateLaunchPosition).lostRanges());
+          restoredLineage.extendLoss(originPosition, launchPosition).lostRanges());
     }
     return restoredLineage.lostRanges().isEmpty() || isEveryShardKnown.getAsBoolean()
         ? lineage
@@ -137,14 +152,18 @@ final class RestoredStart {
   }
 
   /**
-   * Records the {@code states} that all members of the group had after {@code timeNanos}. A group
-   * without any restored store may only have lost its disks.
+   * Records the {@code states} that members of the group had after {@code timeNanos}, and returns
+   * whether all are known. A group without any restored store may only have lost its disks. Without
+   * some member, only a majority of restored ones shows that no plan has committed.
    */
-  void recordMemberStates(long timeNanos, List<MemberState> states) {
-    if (states.contains(MemberState.RESTORED) && !states.contains(MemberState.STARTED)) {
+  boolean recordMemberStates(long timeNanos, List<MemberState> states, int memberCount) {
+    boolean isComplete = states.size() == memberCount && !states.contains(MemberState.LOADING);
+    if (Collections.frequency(states, MemberState.RESTORED) > (isComplete ? 0 : memberCount / 2)
+        && !states.contains(MemberState.STARTED)) {
       beforeStartNanos = timeNanos;
       isTimeConfirmed = true;
     }
+    return isComplete;
   }
 
   StartPositions getPositions() {
@@ -188,6 +207,11 @@ final class RestoredStart {
       hasOwnPosition = true;
     } else if (expectsPosition || !hasStartedBefore) {
       lateLaunchPosition = launchPosition;
+      if (expectsPosition
+          && !hasStartedBefore
+          && getPositions().findLowestPosition() == Positions.ORIGIN) {
+        var _ = firstLaunch.mergeValue(new FirstLaunch(launchPosition));
+      }
     }
   }
 

@@ -160,8 +160,12 @@ final class BackupInputs {
           .forEach(range -> forks.add(range.after()));
     }
     // A predecessor's history ends at this cluster's origin, and this cluster's at a successor's.
+    // Any other cluster may descend from another restore of this cluster's backup.
     if (findOtherOwner(file) instanceof Lineage.Owner owner) {
-      forks.add(Math.max(owner.originPosition(), cluster.getOrigin().position()));
+      forks.add(
+          owner.isSuccessorOf(cluster.getClusterId())
+              ? owner.originPosition()
+              : cluster.getOrigin().position());
     }
     if (file.findLoss() instanceof History.Loss loss
         && ownRanges.stream().noneMatch(range -> isRestoredSalvage(file, scan, range))) {
@@ -201,7 +205,8 @@ final class BackupInputs {
       return origin.lostRanges().contains(fileRange);
     }
     if (findOtherOwner(file) instanceof Lineage.Owner owner
-        && fileRange.before() >= owner.originPosition()) {
+        && (fileRange.before() >= owner.originPosition()
+            || !owner.isSuccessorOf(cluster.getClusterId()))) {
       return false;
     }
     return fileRange.before() >= ownRange.before()

@@ -27,6 +27,10 @@ final class LostChanges {
 
   private LostChanges() {}
 
+  static boolean isPlaceholder(DecidedPlan plan) {
+    return Positions.getNodeIndex(plan.position()) == NODE_INDEX;
+  }
+
   /** Returns the admitted {@code changes}, which are in position order, with the placeholders. */
   static List<DecidedPlan> addPlaceholders(Collection<DecidedPlan> changes, Airspace airspace) {
     List<DecidedPlan> complete = new ArrayList<>();

@@ -146,7 +146,7 @@ final class StoreSource implements PlanSource {
   private boolean isFromAdoption(DecidedPlan plan) {
     return store.getCheckpointPosition() != Positions.ORIGIN
         && plan.position() > store.getCheckpointPosition()
-        && SalvagedHistory.mayBeFiledBySalvage(plan);
+        && (SalvagedHistory.mayBeFiledBySalvage(plan) || LostChanges.isPlaceholder(plan));
   }
 
   private PlanRecord createStub(DecidedPlan plan) {

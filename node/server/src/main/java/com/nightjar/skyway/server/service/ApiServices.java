@@ -21,6 +21,7 @@ import com.nightjar.skyway.server.feed.FeedCursor;
 import com.nightjar.skyway.server.feed.FeedService;
 import com.nightjar.skyway.server.filing.PlanService;
 import com.nightjar.skyway.server.filing.SubmissionMetrics;
+import com.nightjar.skyway.server.filing.UnknownNoiseGuard;
 import com.nightjar.skyway.server.flight.AmendService;
 import com.nightjar.skyway.server.flight.FlightService;
 import com.nightjar.skyway.server.limits.BufferBudget;
@@ -127,11 +128,12 @@ public record ApiServices(
         () -> admission.applyConfiguration(replica.getConfiguration()));
     ConfigurationService configurations =
         new ConfigurationService(config.layouts(), security, replica, calls, workers);
-    SalvageGuard salvage = new SalvageGuard(config, replica, calls);
+    SalvageGuard salvage = new SalvageGuard(config, replica, calls, workers);
     UsageService usage = new UsageService(config.sampleFile());
     PlanService plans =
         new PlanService(
             salvage,
+            new UnknownNoiseGuard(config.unknownNoiseThrough(), calls),
             airspace,
             calls,
             admission,

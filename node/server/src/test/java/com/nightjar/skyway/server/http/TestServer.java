@@ -86,6 +86,7 @@ public final class TestServer implements AutoCloseable {
         new ApiConfig(
             new FixedLayout(topology, airspace),
             Positions.ORIGIN,
+            Positions.ORIGIN,
             () -> new Lineage(new UUID(0, 0), List.of()),
             Map::of,
             node.name(),

@@ -46,15 +46,27 @@ final class RestoredStartTest {
   @Test
   void acceptsSessionOnceItsPollsHaveFoundNoStartPosition(@TempDir Path directory)
       throws IOException {
-    RestoredStart start = joinGroup(directory, false);
+    RestoredStart start = createStart(directory, false);
+    beginVoting(start, /* expectsPosition= */ false);
 
-    boolean isPolling = true;
-    while (isPolling) {
-      start.recordResponse("west-0", Positions.ORIGIN);
-      isPolling = start.storePosition(/* isVoting= */ true, /* isAlone= */ false);
-    }
+    finishPolls(start);
 
     assertThatCode(() -> checkSession(start, LOST_SESSION)).doesNotThrowAnyException();
+  }
+
+  @Test
+  void defersSessionBeforeItsFirstLaunchWhileTheFounderStaysDown(@TempDir Path directory)
+      throws IOException {
+    for (boolean hasStartedBefore : List.of(false, true)) {
+      RestoredStart start = joinGroup(directory, hasStartedBefore);
+
+      finishPolls(start);
+
+      assertThatThrownBy(() -> checkSession(start, LOST_SESSION))
+          .hasMessageContaining("whether a restore lost that position is unknown");
+      assertThatCode(() -> checkSession(start, createPosition(LAUNCH_SECONDS + 1)))
+          .doesNotThrowAnyException();
+    }
   }
 
   @Test
@@ -87,12 +99,33 @@ final class RestoredStartTest {
       @TempDir Path directory)
       throws IOException {
     RestoredStart start = createStart(directory, false);
-    start.recordMemberStates(System.nanoTime(), List.of(first, second));
+    start.recordMemberStates(System.nanoTime(), List.of(first, second), 2);
     beginVoting(start, /* expectsPosition= */ true);
 
     assertThat(
             new NodeDirectory(directory).readStartPositions().findLowestPosition() > LOST_SESSION)
         .isEqualTo(isStored);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"RESTORED, true", "EMPTY, false", "LOADING, false", "STARTED, false"})
+  void storesTimeThatRestoredMajorityHasConfirmedBeforeBootstrap(
+      RestoredStart.MemberState peerState, boolean isStored, @TempDir Path directory)
+      throws IOException {
+    RestoredStart start = createStart(directory, false);
+    List<RestoredStart.MemberState> states = List.of(RestoredStart.MemberState.RESTORED, peerState);
+    assertThat(start.recordMemberStates(System.nanoTime(), states, 3)).isFalse();
+    beginVoting(start, /* expectsPosition= */ true);
+
+    assertThat(
+            new NodeDirectory(directory).readStartPositions().findLowestPosition() > LOST_SESSION)
+        .isEqualTo(isStored);
+  }
+
+  private static void finishPolls(RestoredStart start) throws IOException {
+    do {
+      start.recordResponse("west-0", Positions.ORIGIN);
+    } while (start.storePosition(/* isVoting= */ true, /* isAlone= */ false));
   }
 
   private static RestoredStart joinGroup(Path directory, boolean hasStartedBefore)

@@ -34,4 +34,4 @@ did not help either: a node refuses an edited airspace.
 ## In 0.4.0
 
 Only the administrator has the old level, so `reconfigure airspace` now accepts stated `earlier_noise_defaults`, and that is an upgrade step. `test_upgrades.py` follows it.
-The upgrade cannot stop by itself: such a cluster looks like any other that 0.2.0 restored or reconfigured.
+Since 0.5.0 [such a resend is refused](bug-data-of-0-2-0-needs-upgrade-steps.md) without that step. The upgrade cannot stop by itself: such a cluster looks like any other that 0.2.0 restored or reconfigured.

@@ -37,4 +37,7 @@ a lost plan's session with 200; with them it answered `history_lost`. The list n
 so this one had no position until its next poll. With one shard, nothing marked the extension as unknown. A node that runs for the first time and is no founder now answers `unavailable` for sessions from before its launch, until it has a position or its 20 s of polls have ended.
 `RestoredStartTest` covers that. The system test repeats its request after exactly that answer, and still fails on a 200.
 An independent tester (a model) made 98 staggered first starts, 31 of them with a kill. The lost session never got 200. The new answer occurred in 11 of the 67 without a kill, for at most 0.4 s.
-By reading, a node without the position still accepts a lost session after its restart, or after 20 s of polls. That was not reproduced, and is a known issue.
+
+**A bootstrap without some member.** Found by reading: only the founder then had the position, and if it crashed at once, the others accepted a lost session after 20 s of polls. A majority of restored members that know of no start
+now confirms a time too, so each has the position before the bootstrap. A node that still votes without it stores its first launch, and answers `unavailable` for earlier sessions until it learns the position. `RestoredStartTest` covers both; no real cluster ran the case.
+If both the confirmation and the founder's disk are missing, a backup or a node that a layout change adds has only the restore's own range.

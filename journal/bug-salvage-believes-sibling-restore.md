@@ -17,6 +17,9 @@ A salvage that got both clusters' backups took the drill's flight as admitted, a
 `/v1/cluster` and each backup's header now name the cluster's id and origin. Another cluster's file counts at most up to the later of the two origins, and a restore that its cluster made is not this cluster's. 0.4.0 ignores those bytes, so they need no cluster version.
 `test_salvage_ignores_a_later_backup_of_a_drill_that_started_first` failed without it, for both commands.
 
-**Still open.** The first fix alone judges a file that names no cluster, because a node or command of 0.4.0 wrote it, and the drill's part in the backup of the drill's own successor.
-The former equals, byte for byte, a backup of this cluster by a node that knew an earlier start position. The latter needs an id in each lost range of `cluster.json`, which 0.4.0 would refuse; that was not built.
-The same test expects the bug for a successor of the drill.
+**A third fix.** The backup of the drill's own successor was still believed, because a file names only its last cluster. An id in each lost range of `cluster.json` would be refused by 0.4.0, and a `reshard` has no range.
+Instead, half of a successor's id is now a hash of its predecessor's id and of the random half. Another cluster's file counts above this cluster's origin only if that id shows a direct successor.
+The same test failed without it, for both commands. The cost is that the file of a more distant successor, or of one that 0.4.0 built, adds no plan above the origin; the report says so.
+
+**Why no fix exists for the rest.** The first fix alone judges a file that names no cluster, because a node or command of 0.4.0 wrote it. Such a file of a drill equals, byte for byte, a backup of this cluster
+from nodes that knew an earlier start position. Refusing it would drop all of this cluster's backups whenever one surviving disk has a start position that it never passed on. The same test expects the bug for files of 0.4.0.

@@ -12,7 +12,7 @@ Data that it wrote must still open. This remains for it:
 | `rollback_count` in `layout.json` | A higher count still overrides a later generation, as an outdated cluster directory may name one. A data directory with a lower count [ends its node](bug-rolled-back-generation-deleted.md). |
 | plans whose target or core was lost | The engine, feeds and explanations still tolerate them. |
 
-Two forced recoveries could start the same epoch, and 0.3.0 kept the earlier one's disks out by their time. That comparison is gone, so such a disk must be replaced before the upgrade, as its node already demanded.
+Two forced recoveries could start the same epoch, and 0.3.0 kept the earlier one's disks out by their time. 0.4.0 lacks that comparison, and 0.5.0 [makes it at the first start](bug-forced-recoveries-share-an-epoch.md).
 It cannot be restored for a cluster that has run 0.4.0: that release drops the record with the time at its first truncation of the log, so the losing disk has nothing to be compared with. If such a disk is started anyway,
 its different digest stops it once a majority has the other history, and a salvage refuses the two stores as a fork once both have passed it.
 

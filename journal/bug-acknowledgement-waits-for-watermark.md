@@ -1,7 +1,7 @@
 # `wait_ms=0` could wait beyond the commit
 
-Reports: known
-Status: fixed
+Reports: known, K72
+Status: partly fixed
 
 **Cause.** A handover at position P voids the entries above P + 1 s, even on a majority of disks. A handover that a node has not seen lies above its lowest watermark.
 So it acknowledged a plan only when every watermark was within 1 s of it. An earlier 202 could have lost an acknowledged plan.

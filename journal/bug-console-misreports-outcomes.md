@@ -1,7 +1,7 @@
 # The console's writes had no deadline, and misreported some outcomes
 
 Reports: found by reading, after v4 clients 3 and the clients' reports of unknown outcomes
-Status: fixed
+Status: partly fixed
 
 The console gives up after 20 s, but a proxy could deliver its closure, reopening or review at any later time. `changes.js` now reads the service time before each write, and sends
 `Skyway-Deadline` ([request-deadlines.md](request-deadlines.md)). That time is early by the answer's delay, so the deadline precedes the browser's timeout.

@@ -17,7 +17,7 @@ An independent tester (a model) let the old cluster run on while two restored no
 It converts that time when it votes, as a founder does. The time counts only if some member has the restored stores. A restarted node without a position now also answers `unavailable` for earlier sessions,
 and its 20 s of polls count only while peers answer. Clusters that a release before 0.4.0 restored keep the old rule after a restart, because they may have no position at all.
 
-A bootstrap without some member still relies on the founders. So does a group whose members all crash between their first vote and storing the position.
+A bootstrap without some member, and a crash of all members before they had stored the position, [needed a further fix](bug-restore-with-slow-clock.md).
 
 **Tests.** `RestoredStartTest`; `defersNoSessionAfterRestart` asserted the bug, and now covers only the earlier releases. The tester's script showed the bug on 0.4.0, and passes.
 

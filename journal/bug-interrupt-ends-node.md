@@ -1,6 +1,6 @@
 # An interrupt of a pool thread ended a healthy node
 
-Reports: v7 clients 3
+Reports: a lead of v7 clients
 Status: fixed; the interrupt's source is unknown
 
 An independent tester (a model) saw this once, on busy cores after a replacement of the CA. Five seconds after another node's SIGTERM, a node without a fault exited: the write of its restart record had raised `ClosedByInterruptException`.

@@ -1,6 +1,6 @@
 # While a zone is invalid, its permit passes to a neighbour with its name
 
-Reports: v6 tools 7
+Reports: v6 tools 7, v6 late 1
 Status: fixed
 
 An independent tester (a model) made one zone invalid, and added another with its name that shared a few border cells. The new zone was closed with the first one's permit.

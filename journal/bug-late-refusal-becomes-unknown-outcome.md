@@ -1,6 +1,6 @@
 # In an overload, refusals reach clients as 504
 
-Reports: an independent tester's surge of long routes on two shards
+Reports: v6 speed 2
 Status: fixed
 
 An independent tester (a model) sent plans to any node, as behind a load balancer. Beside 28,417 answers of 429, 2,117 were 504 after 1.3 s, and 1,052 after about 0.5 s, although all nodes ran.

@@ -1,7 +1,7 @@
 # A layout change waited for a region that was down or cut off
 
 Reports: v4 maintenance 8, v4 maintenance 9
-Status: fixed
+Status: partly fixed
 
 An independent tester (a model) of the operator's tools found both. A node that reached no peer, but whose API answered, blocked its own removal, any other change and `layout abort`.
 And no shard could be split while a region was down, because the command required that region's new node.

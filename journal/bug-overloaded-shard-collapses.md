@@ -132,4 +132,3 @@ so `OverloadOnsetTest` keeps the original one. Only its limit for a 429 has chan
 - A slowdown multiplies the backlog of the plans that are already stamped. [It no longer causes 503](shard-fairness.md), but from 15 to 50 times the capacity on, those plans outlast a wait of 10 s and get 504.
   `leavesOutcomesUnknownAfterSuddenFiftyfoldLossOfCpuTime` expects that.
 - A node that catches up pushes its old votes, and the other shard's node answers each from its store without a credit. That can slow only the one node of its region.
-- When all nodes of a shard fail, Java clients still fall back to their configured addresses.

@@ -18,6 +18,6 @@ Digests cover only home plans, so a node of 0.4.0 that lacks such a copy still a
 
 A store that 0.4.0 has already built without the copy gets it at the next layout change or restore.
 
-**Test.** The tester's script shows the bug on 0.4.0, and passes now. No test in the tree replays such a withdrawal yet.
+**Test.** The tester's script shows the bug on 0.4.0, and passes now. `test_resumed_feeds_equal_the_model_across_an_archive_a_layout_change_and_a_shard_outage` replays such a withdrawal; no run of it without the fix is recorded.
 
 **Cost.** Those copies, which the cluster had before the change.

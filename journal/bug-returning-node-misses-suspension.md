@@ -1,6 +1,6 @@
 # A returning node misses a provisional suspension, or its end
 
-Reports: K20, K55
+Reports: K20, K55, v6 late 8
 Status: fixed
 
 A review of the journal (by a model) listed this. A node that was cut off or paused accepted a provisionally suspended operator's plans for up to 10 s, or refused a resumed one's.

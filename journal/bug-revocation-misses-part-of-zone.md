@@ -1,6 +1,6 @@
 # A revocation or cancellation reaches only one activation of a zone
 
-Reports: v6 tools 6
+Reports: v6 tools 6, v6 late 2 and 5
 Status: fixed
 
 An independent tester (a model) granted a permit by a closure's id. A sync added a second activation, and copied the permit. `permit ID --revoke` then exited with 0, but the operator's flight in that activation was admitted.

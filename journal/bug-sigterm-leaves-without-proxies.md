@@ -1,6 +1,6 @@
 # SIGTERM on a slow disk left without proxies
 
-Reports: core 4
+Reports: v4 core 4
 Status: fixed
 
 An independent tester (a model), area core, found this. Beside a silent node, a second one with log writes of 2.5 s got SIGTERM. After its restart it waited for `cluster attest`.

@@ -1,6 +1,6 @@
 # A slow closure closed a reopened area
 
-Reports: K9
+Reports: K9, v6 load 1
 Status: fixed
 
 This is what [the leases](closure-leases.md) left of [a paused closure's bug](bug-paused-closure-closes-reopened-area.md). It was found by reading.

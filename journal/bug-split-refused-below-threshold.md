@@ -1,7 +1,7 @@
 # A split was refused below the manual's threshold
 
 Reports: v5 operations 8
-Status: partly fixed
+Status: open
 
 Found by an independent tester (a model) of the operator's tools. The manual said to add shards before the index passes 80% of its limit, but at 75% a split of one shard into two was refused.
 

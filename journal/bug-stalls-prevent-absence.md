@@ -1,6 +1,6 @@
 # Short stalls kept a silent minority from becoming absent
 
-Reports: core 3
+Reports: v4 core 3
 Status: fixed from cluster version 6
 
 An independent tester (a model), area core, found this. One node of three was silent for 80 s, and a second stalled for 1 s in every 20 s. The third was killed and restarted, and then waited for `cluster attest`.

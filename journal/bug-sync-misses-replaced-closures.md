@@ -1,6 +1,6 @@
 # A sync restores a revoked permit, or undoes the authority's cancellation
 
-Reports: v6 tools 1 and 2
+Reports: v6 tools 1 and 2, v6 late 3 and 4
 Status: fixed
 
 An independent tester (a model) found both with plain use.

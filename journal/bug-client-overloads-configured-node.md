@@ -14,6 +14,6 @@ Each shard has its own retry budget.
 | Spread the requests over all shards | It keeps the useless work, and the configured address can be the only reachable one |
 | Charge them to the retry budget | Each client may retry ten times a second, so many small clients stay unbounded |
 
-**Tests.** `ClientOutcomeTest`: `sendsFewRequestsOfFailedShardToConfiguredNodeOfOtherShard`, `retriesAtOnceWhileOtherShardHasUsedUpItsBudget` and `sendsAllRequestsThroughConfiguredNodeIfOnlyThatReachesTheShard`. They use mock nodes.
+**Tests.** `ClientOutcomeTest`: `sendsFewRequestsOfFailedShardToConfiguredNodeOfOtherShard`, `retriesWhileOtherShardHasUsedUpItsBudget` and `sendsAllRequestsThroughConfiguredNodeIfOnlyThatReachesTheShard`. They use mock nodes.
 
 **Cost.** If the one request fails although the fallback works, the shard's requests wait 5 s more. A client that depends on the fallback has no such limit.

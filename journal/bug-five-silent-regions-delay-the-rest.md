@@ -11,4 +11,4 @@ An independent tester (a model) measured a p99 of 4.3 s in seven regions while f
 
 **Remains.** The bursts: seconds with clients that only time out, and up to 4.7 s for about a second with probing ones.
 
-**Test.** `BareMajorityTest`. The bursts need twelve machines.
+**Tests.** `BareMajorityTest`. `SurgeTest.delaysOtherRegionsWhenClientsOfFiveSilentOnesTimeOut` expects the delay of a burst, in a model of twelve nodes' admission control.

@@ -19,4 +19,4 @@ Probably its snapshot fills the link, because `BulkPacer` never goes below 1 MB/
 
 The older rejoin test has margin now: with six sizes of payload, its member catches up in 4 to 5 s of the 60 that it has.
 
-**Test.** `NarrowLinkTest.catchesUpWithSpareCapacityAndBoundedShareOfTheRest`.
+**Tests.** `NarrowLinkTest.catchesUpWithSpareCapacityAndBoundedShareOfTheRest`. `BulkPacerTest.fillsQueueOfLinkWithLittleSpareCapacity` expects that probable cause: on a link with 500 kB/s to spare, the queue grows by a second each second.

@@ -4,6 +4,8 @@ import argparse
 import asyncio
 from importlib import import_module
 
+import pytest
+
 from cluster_harness import PROJECT_DIRECTORY, Cluster
 
 
@@ -30,3 +32,14 @@ def test_node_serves_a_small_operator_after_every_call_with_its_most_expensive_i
     with module.start_sweep(options, Cluster.java_options) as sweep:
         asyncio.run(run_calls(sweep))
         asyncio.run(run_probes(sweep))
+
+
+@pytest.mark.slow
+@pytest.mark.known_bug("large-requests-delay-urgent-calls", is_race=True)
+def test_urgent_calls_are_prompt_beside_very_large_caps(monkeypatch):
+    monkeypatch.syspath_prepend(PROJECT_DIRECTORY / "lab/promise-check")
+    module = import_module("overload_sweep")
+    options = argparse.Namespace(regions=1, heap_mib=2867, index_share=0, seconds=5, concurrency=32, urgent_p99_ms=300)
+
+    with module.start_sweep(options, Cluster.java_options) as sweep:
+        assert asyncio.run(sweep.run_case("submit_cap", len(module.BUSY_OPERATORS)))

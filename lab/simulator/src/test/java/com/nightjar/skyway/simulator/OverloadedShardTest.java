@@ -197,6 +197,27 @@ final class OverloadedShardTest {
         .doesNotContain(ErrorCode.OVERLOADED);
   }
 
+  /**
+   * Expects the known issue starved-nodes-refuse: a slow minority limits nobody, so it falls behind
+   * while the majority just keeps up. Each error should be a 429.
+   */
+  @Test
+  void answers503AtSlowestNodeWhileAllLackCpuTime() {
+    ShardLoad load = new ShardLoad(3, 1);
+    load.senders.clear();
+    load.senders.addAll(load.partNodes);
+    load.sendPlans(1_000);
+    setCostFactor(load.partNodes, 70);
+    setCostFactor(load.partNodes.subList(0, 1), 1_500);
+
+    var exchanges = load.sendPlans(6_000);
+    load.awaitResponses(exchanges);
+
+    assertThat(exchanges)
+        .anyMatch(exchange ->
+            exchange.error != null && exchange.error.getCode() == ErrorCode.UNAVAILABLE);
+  }
+
   /** With 12 shards, the small operator's node also stamps a share of the other's plans. */
   @ParameterizedTest
   @CsvSource({"2, 200, 50, 500000", "2, 800, 100, 2500000", "12, 200, 250, 700000"})

@@ -82,6 +82,7 @@ final class ShardFailoverTest {
 
   @Test
   void endsRequestInFlightOnceItsShardIsUnreachable() {
+    script.connectShards();
     crashNearestNodes(REGION_COUNT);
 
     History.Exchange<Submission, Acknowledgement> exchange =
@@ -90,6 +91,21 @@ final class ShardFailoverTest {
     assertThat(script.awaitError(exchange)).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
     assertThat(exchange.receiveMicros - exchange.sendMicros)
         .isLessThan(ScriptedCluster.SECOND_MICROS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, REGION_COUNT})
+  void refusesPlanForFailedShardThatNodeHasNotUsedRecently(int failedCount) {
+    script.connectShards();
+    crashNearestNodes(failedCount);
+    script.loop.runFor(12 * ScriptedCluster.SECOND_MICROS);
+
+    var exchange = script.sendPlan(node, script.createFlight(1, remoteCell));
+
+    assertThat(script.awaitError(exchange)).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(exchange.receiveMicros - exchange.sendMicros)
+        .isLessThan(ScriptedCluster.SECOND_MICROS);
+    script.checkPromises();
   }
 
   @Test

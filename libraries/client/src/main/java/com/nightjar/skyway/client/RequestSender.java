@@ -23,6 +23,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
@@ -54,6 +55,7 @@ final class RequestSender {
 
   private final ClientConfig config;
   private final HttpTransport transport;
+  private final LongSupplier budgetClock;
   private final Map<BudgetKey, RetryBudget> retryBudgets = new ConcurrentHashMap<>();
   private final Map<Integer, FallbackLimiter> fallbackLimitersByShard = new ConcurrentHashMap<>();
   private final EndpointSelector selector;
@@ -61,7 +63,9 @@ final class RequestSender {
 
   private volatile Consumer<String> lostTokenHandler = _ -> {};
 
-  RequestSender(ClientConfig config, HttpTransport transport) {
+  /** {@code budgetClock} is the time in nanoseconds by which the retry budgets refill. */
+  RequestSender(ClientConfig config, HttpTransport transport, LongSupplier budgetClock) {
+    this.budgetClock = budgetClock;
     this.config = config;
     this.transport = transport;
     selector = new EndpointSelector(transport::probeHealth, System::nanoTime);
@@ -191,7 +195,7 @@ final class RequestSender {
 
   private RetryBudget createRetryBudget() {
     // Every request in flight can leave a failed node at once.
-    return new RetryBudget(Math.max(MIN_RETRY_BURST, config.maxInFlightCount()), System::nanoTime);
+    return new RetryBudget(Math.max(MIN_RETRY_BURST, config.maxInFlightCount()), budgetClock);
   }
 
   /** The attempts of one request. */

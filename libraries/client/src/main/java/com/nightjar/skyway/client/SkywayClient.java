@@ -71,7 +71,7 @@ public final class SkywayClient implements AutoCloseable {
   private SkywayClient(ClientConfig config, HttpTransport transport) {
     this.config = config;
     this.transport = transport;
-    sender = new RequestSender(config, transport);
+    sender = new RequestSender(config, transport, System::nanoTime);
     layout = new LayoutCache(config, sender);
     LayoutCache.View view = layout.getView();
     session =

@@ -31,6 +31,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
@@ -334,35 +336,37 @@ class ClientOutcomeTest {
     assertThat(cluster.requests).extracting(MockCluster.Request::node).containsOnly("home-0");
   }
 
-  /** With one budget, the other shard's retries would each wait among 200 for 10 a second. */
+  /** The budgets' clock stands still, so a retry that finds no budget waits until its timeout. */
   @Test
-  void retriesAtOnceWhileOtherShardHasUsedUpItsBudget() throws InterruptedException {
-    Plan failingFlight = createFlightOfShard(1);
-    Plan flight = createFlightOfShard(0);
-    Set<String> refusedBodies = ConcurrentHashMap.newKeySet();
-    AtomicBoolean hasOutageEnded = new AtomicBoolean();
+  void retriesWhileOtherShardHasUsedUpItsBudget() {
+    Set<String> refusedTargets = ConcurrentHashMap.newKeySet();
     cluster.responder =
         (request, exchange) -> {
-          if (request.body().contains("failing") && hasOutageEnded.get()) {
-            MockCluster.writeError(exchange, ErrorCode.INVALID_REQUEST);
-          } else if (request.body().contains("failing") || refusedBodies.add(request.body())) {
-            MockCluster.writeError(exchange, ErrorCode.UNAVAILABLE);
+          if (refusedTargets.add(request.target())) {
+            MockCluster.writeError(exchange, ErrorCode.OVERLOADED);
           } else {
-            writeResponse(exchange, PlanStatus.ADMITTED);
+            MockCluster.writeJson(exchange, 200, Map.of());
           }
         };
-    try (SkywayClient defaultClient = SkywayClient.connect(cluster.createConfig())) {
-      for (int index = 0; index < 200; index++) {
-        var _ = defaultClient.submitPlanAsync(failingFlight.withReference("failing-" + index));
+    int burstCount = 32;
+    ClientConfig config = cluster.createConfig().withMaxInFlightCount(burstCount);
+
+    try (HttpTransport transport = new HttpTransport(config);
+        ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      RequestSender sender = new RequestSender(config, transport, () -> 0);
+      for (int shard = 0; shard < 2; shard++) {
+        Destination destination = new Destination(shard, config.endpoints(), List.of());
+        IntStream.range(0, burstCount)
+            .mapToObj(index -> new ApiRequest("/%d/%d".formatted(destination.shard(), index), null))
+            .map(request ->
+                CompletableFuture.runAsync(
+                    () -> sender.sendRequest(destination, request), executor))
+            .toList()
+            .forEach(CompletableFuture::join);
       }
-      while (cluster.requests.size() < 200 + 256) {
-        Thread.sleep(10);
-      }
-      for (int index = 0; index < 20; index++) {
-        defaultClient.submitPlan(flight.withReference("flight-" + index));
-      }
-      hasOutageEnded.set(true);
     }
+
+    assertThat(cluster.requests).hasSize(4 * burstCount);
   }
 
   @Test

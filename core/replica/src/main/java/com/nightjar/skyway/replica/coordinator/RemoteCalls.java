@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -80,6 +81,10 @@ final class RemoteCalls {
       return request instanceof PartitionRequest.Write write
           && write.until() != Submission.EXPIRED_POSITION;
     }
+
+    boolean mayBeSaved() {
+      return canSavePlan() && !openCopyNodes.isEmpty();
+    }
   }
 
   private final ReplicaConfig config;
@@ -88,6 +93,10 @@ final class RemoteCalls {
   private final ShardDirectory directory;
   private final Outbox outbox;
   private final Map<Long, Call<?>> callsById = new LinkedHashMap<>();
+
+  /** The writes that wait for a first answer of their node, and so have no open copy. */
+  private final Set<Long> heldCallIds = new LinkedHashSet<>();
+
   private final IntervalTimer timer = new IntervalTimer(TIMER_INTERVAL_MICROS);
 
   /** It starts at random, so that a response to an earlier process matches no call. */
@@ -158,6 +167,9 @@ final class RemoteCalls {
   }
 
   void runTimers(long nowMicros) {
+    if (!heldCallIds.isEmpty()) {
+      sendHeldCalls(nowMicros);
+    }
     if (callsById.isEmpty() || !timer.pollExpiry(nowMicros)) {
       return;
     }
@@ -187,7 +199,7 @@ final class RemoteCalls {
           call.isRefused
               ? createUnconfirmedError(call)
               : new RequestException(
-                  call.canSavePlan() ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.UNAVAILABLE,
+                  call.mayBeSaved() ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.UNAVAILABLE,
                   "no node of shard %d answered".formatted(call.shard)));
     }
   }
@@ -204,9 +216,32 @@ final class RemoteCalls {
         && !registry.hasLostMajority();
   }
 
+  private void sendHeldCalls(long nowMicros) {
+    for (long callId : List.copyOf(heldCallIds)) {
+      if (callsById.get(callId) instanceof Call<?> call) {
+        sendCall(callId, call, call.node, nowMicros);
+      } else {
+        heldCallIds.remove(callId);
+      }
+    }
+  }
+
+  /**
+   * A copy for a node that is only presumed to run would turn a refusal into an unknown outcome.
+   */
   private void sendCall(long callId, Call<?> call, int node, long nowMicros) {
     call.node = node;
     call.sendMicros = nowMicros;
+    if (call.canSavePlan()
+        && call.openCopyNodes.isEmpty()
+        && node != config.nodeIndex()
+        && !directory.hasNodeAnswered(node)) {
+      heldCallIds.add(callId);
+      return;
+    }
+    if (!heldCallIds.isEmpty()) {
+      heldCallIds.remove(callId);
+    }
     call.openCopyNodes.add(node);
     outbox.sendToNode(node, new PeerMessage.Request(call.partition, worker, callId, call.request));
   }
@@ -254,7 +289,7 @@ final class RemoteCalls {
       }
     }
     // One copy's refusal says nothing of the others, so the call waits for their answers.
-    boolean mayBeSaved = !call.openCopyNodes.isEmpty() && call.canSavePlan();
+    boolean mayBeSaved = call.mayBeSaved();
     if (mayBeSaved
         && code != ErrorCode.OUTCOME_UNKNOWN
         && registry.isVersionActive(ClusterVersion.V6)) {

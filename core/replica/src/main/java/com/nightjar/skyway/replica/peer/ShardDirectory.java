@@ -316,10 +316,11 @@ public final class ShardDirectory {
 
   /** Returns whether the availability of {@code shard} rests on an answer, and is not presumed. */
   public boolean hasShardAnswered(int shard) {
-    if (shard == config.getShard()) {
-      return true;
-    }
-    int node = chooseNode(shard);
+    return shard == config.getShard() || hasNodeAnswered(chooseNode(shard));
+  }
+
+  /** Returns whether {@code node} has answered since it came into use, and pings it otherwise. */
+  public boolean hasNodeAnswered(int node) {
     Peer peer = usePeer(node);
     if (!peer.hasAnswered && !peer.hasUrgentPing) {
       peer.hasUrgentPing = true;

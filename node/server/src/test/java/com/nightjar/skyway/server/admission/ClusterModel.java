@@ -42,6 +42,7 @@ final class ClusterModel {
     int startMillis = -1;
     int firstRefusalDelayMillis = -1;
     int maxRefusalDelayMillis;
+    int lastSendMillis;
     int attemptCount;
     double attemptLatencyMillis;
   }
@@ -57,6 +58,8 @@ final class ClusterModel {
   private final RetryRule retryRule;
   private int nowMillis;
   private double dueCount;
+  private int silentCount;
+  private int failoverMillis;
 
   ClusterModel(int capacityPerSecond, RetryRule retryRule) {
     this.retryRule = retryRule;
@@ -67,6 +70,15 @@ final class ClusterModel {
   /** Stops the processes of the first {@code nodeCount} nodes. Their requests arrive afterwards. */
   void pauseNodes(int nodeCount, int durationMillis) {
     nodes.subList(0, nodeCount).forEach(node -> node.resumeMillis = nowMillis + durationMillis);
+  }
+
+  /**
+   * Cuts off the first {@code nodeCount} nodes. Their clients keep sending until the first timeout,
+   * then resend all open requests to other nodes, and use those from then on.
+   */
+  void silenceNodes(int nodeCount, int timeoutMillis) {
+    silentCount = nodeCount;
+    failoverMillis = nowMillis + timeoutMillis;
   }
 
   /** {@code loadFactor} gives the demand at each time, as a multiple of the capacity. */
@@ -82,9 +94,9 @@ final class ClusterModel {
         tasks.forEach(Runnable::run);
       }
       nodes.forEach(Node::runStep);
-      long[] delays = nodes.stream().mapToLong(Node::getDelayMicros).toArray();
+      long[] delays = nodes.stream().skip(silentCount).mapToLong(Node::getDelayMicros).toArray();
       Arrays.sort(delays);
-      groupDelaysMicros.add(delays[(NODE_COUNT - 1) / 2]);
+      groupDelaysMicros.add(delays[(delays.length - 1) / 2]);
     }
   }
 
@@ -120,11 +132,18 @@ final class ClusterModel {
     }
 
     void receiveAttempt(Operation operation) {
+      if (index < silentCount) {
+        Node substitute = nodes.get(silentCount + index % (NODE_COUNT - silentCount));
+        scheduleTask(
+            Math.max(nowMillis + 1, failoverMillis), () -> substitute.receiveAttempt(operation));
+        return;
+      }
       if (nowMillis < resumeMillis) {
         scheduleTask(resumeMillis + 1, () -> receiveAttempt(operation));
         return;
       }
       operation.attemptCount++;
+      operation.lastSendMillis = nowMillis;
       RequestContent content =
           new TestContent(
               BODY_BYTES,

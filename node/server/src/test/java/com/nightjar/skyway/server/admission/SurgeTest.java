@@ -7,6 +7,7 @@ import com.nightjar.skyway.server.admission.ClusterModel.RetryRule;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -99,6 +100,37 @@ final class SurgeTest {
 
     assertThat(model.operations.stream().filter(operation -> operation.startMillis < 0).count())
         .isZero();
+  }
+
+  /**
+   * Expects the known issue five-silent-regions-delay-the-rest: a node cannot tell the resent
+   * requests from those of its own clients, whose p99 should stay under 300 ms.
+   */
+  @Test
+  void delaysOtherRegionsWhenClientsOfFiveSilentOnesTimeOut() {
+    ClusterModel model = new ClusterModel(60_000, RetryRule.AT_ONCE_AT_NEXT_NODE);
+    model.runLoad(START_MILLIS, _ -> 0.6);
+    model.silenceNodes(5, 5_000);
+
+    model.runLoad(15_000, _ -> 0.6);
+
+    assertThat(computeSurvivorP99Millis(model, START_MILLIS)).isLessThan(300);
+    assertThat(computeSurvivorP99Millis(model, START_MILLIS + 5_000)).isGreaterThan(1_000);
+  }
+
+  /** Covers the requests that were due in the 4 s from {@code startMillis}. */
+  private static double computeSurvivorP99Millis(ClusterModel model, int startMillis) {
+    return computePercentile(
+        model.operations,
+        99,
+        operation ->
+            operation.homeNode >= 5
+                && operation.dueMillis >= startMillis
+                && operation.dueMillis < startMillis + 4_000,
+        operation ->
+            operation.startMillis < 0
+                ? Double.POSITIVE_INFINITY
+                : operation.attemptLatencyMillis + operation.lastSendMillis - operation.dueMillis);
   }
 
   private static boolean isInSurge(int millis) {

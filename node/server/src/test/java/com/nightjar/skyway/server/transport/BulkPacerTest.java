@@ -53,6 +53,18 @@ final class BulkPacerTest {
     assertThat(pacer.getBytesPerSecond()).isBetween(5_000_000, 10_000_000);
   }
 
+  /**
+   * Expects the known issue rejoin-over-full-links: a snapshot fills the queue of a link that has
+   * less than the minimum rate to spare, and live frames wait in it. It should stay under 10 ms.
+   */
+  @Test
+  void fillsQueueOfLinkWithLittleSpareCapacity() {
+    runLink(500_000, 8);
+
+    assertThat(queueDelays.getMin()).isGreaterThan(10_000);
+    assertThat(queueMicros).isGreaterThan(queueDelays.getMin() + 5_000_000);
+  }
+
   private void runLink(long linkBytesPerSecond, int seconds) {
     queueDelays = new LongSummaryStatistics();
     rates = new LongSummaryStatistics();

@@ -590,6 +590,7 @@ class RecoveryAnswer(TypedDict):
     incarnation: str
     voting: bool
     witness: bool
+    new_machine: NotRequired[bool]
     has_run: bool
     suspended: list[str]
     service_time: str

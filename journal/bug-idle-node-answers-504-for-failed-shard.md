@@ -13,3 +13,4 @@ Keeping failed nodes in the directory was rejected: it misses a shard that fails
 **Cost.** The first passed-on write after 10 s without that shard takes one more round trip inside the region.
 
 **Tests.** `ShardFailoverTest.refusesPlanForFailedShardThatNodeHasNotUsedRecently`. `endsRequestInFlightOnceItsShardIsUnreachable` now uses the shard before the crash, so that its request is in flight.
+The tester's script got six 504s before the fix, and six 503s after it. In one further run with the fix, at a load average near 300, a first plan of the healthy cluster failed; its answer was not recorded.

@@ -46,4 +46,4 @@ Only the first old run had much stolen time, so a regression that needs stolen t
 `bookings` and `long-routes` did not collapse with either build, in single unchecked runs with 1 to 7 s stolen. Beside the bursts of `bookings`, the other operators' p99 of 2 s was 95 to 154 ms before and 95 to 160 after, with no refusal.
 In `long-routes` it was up to 946 ms in the first 6 s and then 119 to 181 before, and 103 to 235 after. So their earlier collapses probably needed a lack of CPU time. Long routes and bursts together, beyond the 5% in `bookings`, were not run.
 
-**Open.** A slow minority limits nobody, by design. When all nodes share one starved machine, the slower ones thus fall 1.5 s behind and answer 503, and their clients' retries load the others. `OverloadedShardTest.answers503AtSlowestNodeWhileAllLackCpuTime` expects those 503s; it has no retries.
+**Open.** A slow minority limits nobody, by design. When all nodes share one starved machine, the slower ones thus fall 1.5 s behind and answer 503, and their clients' retries load the others. `OverloadedShardTest.answers503AtSlowestNodeWhileAllLackCpuTime` expects those 503s. It has no retries, and needs a node that is 20 times slower than the others; at 6 times there was no 503.

@@ -3,6 +3,7 @@
 import fcntl
 import itertools
 import json
+import re
 import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -10,7 +11,16 @@ from contextlib import contextmanager
 
 import pytest
 
-from cluster_harness import Cluster, allocate_port, create_flight, derive_cell, get_slot_start, wait_until
+from cluster_harness import (
+    Cluster,
+    allocate_port,
+    create_flight,
+    derive_cell,
+    get_slot_start,
+    poll_until,
+    require,
+    wait_until,
+)
 from cluster_harness.http_servers import QuietHandler, run_http_server
 
 NODE_A, NODE_B, NODE_C = (f"region{index}-0" for index in range(3))
@@ -73,6 +83,18 @@ def test_shard_splits_while_a_region_is_down_and_that_region_joins_later():
 
         cluster.start_nodes(NODE_C, "region2-1")
         assert cluster.read_plan(verdict["id"], node="region2-1")["position"] == verdict["position"]
+
+
+@pytest.mark.known_bug("layout-change-waits-for-minority")
+def test_change_completes_without_the_node_of_an_added_region():
+    with Cluster(region_count=2, init_options=["--partitions=1"]) as cluster:
+        command = cluster.start_command("layout", "change", f"--topology={cluster.write_topology(range(3))}")
+        command.wait_for_output("start them")
+
+        result = command.wait_for_result(30, check=False)
+
+        require(result.exit_code in (0, None), f"the command failed: {result}")
+        assert result.exit_code == 0, result
 
 
 def test_change_keeps_a_move_that_is_recorded_while_it_runs():
@@ -172,6 +194,41 @@ def test_node_that_missed_a_change_frees_its_disk_once_a_majority_has_the_plans(
         assert message in cluster.processes[NODE_C].read_output()
         assert not padding.exists()
         assert cluster.read_plan(verdict["id"], node=NODE_C)["position"] == verdict["position"]
+
+
+@pytest.mark.slow
+@pytest.mark.known_bug("missed-layout-change-fills-disk")
+def test_node_that_missed_a_change_copies_only_with_enough_space_while_another_shard_is_down():
+    """By the sparse file, the disk cannot hold both generations. A finished copy deletes that file too."""
+    with Cluster(shard_count=2, init_options=["--partitions=1"]) as cluster:
+        wait_until((cluster.get_data_directory(NODE_C) / "data-layout").exists, 30, "C has recorded its history")
+        cluster.kill_nodes(NODE_C)
+        padding = cluster.get_data_directory(NODE_C) / "state/padding"
+        with padding.open("wb") as file:
+            file.truncate(shutil.disk_usage(padding).total)
+        cluster.run_command("layout", "change", "--partitions=2")
+        cluster.kill_nodes("region0-1", "region1-1")
+
+        cluster.launch_nodes(NODE_C)
+
+        if poll_until(lambda: not padding.exists(), 120):
+            assert "the disk cannot hold two generations" in cluster.processes[NODE_C].read_output()
+
+
+@pytest.mark.known_bug("partitions-replace-balanced-map")
+def test_new_shard_map_has_the_traffic_of_a_stopped_node():
+    with Cluster(init_options=["--partitions=1"]) as cluster:
+
+        def count_sampled_plans():
+            output = cluster.run_command("layout", "change", "--partitions=2", "--dry-run").stdout
+            return int(re.search(r"a sample of (\d+) plans", output)[1])
+
+        for index in range(20):
+            cluster.submit_plan(create_flight("flight", get_slot_start(3600 + 60 * index)), None, node=NODE_C)
+        expected_count = wait_until(count_sampled_plans, 60, "the nodes have sampled plans")
+        cluster.kill_nodes(NODE_C)
+
+        assert count_sampled_plans() >= expected_count
 
 
 def test_new_partitions_without_sampled_traffic_do_not_replace_a_balanced_map():

@@ -5,18 +5,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Wrong clocks on a majority, and long downtimes. All times are simulated. */
-class ClockTest {
+class ClockTest extends ClusterVersionsTest {
   private static final long MINUTE_MICROS = 60 * SECOND_MICROS;
   private static final long YEAR_MICROS = 365 * 24 * 60 * MINUTE_MICROS;
   private static final long TOLERANCE_MICROS = 10_000;
 
-  private final SimulatedGroup group = SimulatedGroup.startGroup(3);
-  private final List<SimulatedMember> majority = group.members.subList(0, 2);
+  private SimulatedGroup group;
+  private List<SimulatedMember> majority;
+
+  @BeforeEach
+  void startDefaultGroup() {
+    group = startGroup(3);
+    majority = group.members.subList(0, 2);
+  }
 
   @ParameterizedTest
   @ValueSource(longs = {YEAR_MICROS, MINUTE_MICROS, -YEAR_MICROS})
@@ -131,7 +138,7 @@ class ClockTest {
 
   @Test
   void waitsWhileClocksThatAreNotBehindLogDisagree() {
-    SimulatedGroup larger = SimulatedGroup.startGroup(5);
+    SimulatedGroup larger = startGroup(5);
     larger.members.forEach(SimulatedMember::crashProcess);
     larger.getMember(1).clockErrorMicros = -YEAR_MICROS;
     larger.getMember(2).clockErrorMicros = -MINUTE_MICROS;
@@ -144,7 +151,7 @@ class ClockTest {
 
   @Test
   void wrongMinorityDoesNotSetPositionsOfNewGroup() {
-    SimulatedGroup newGroup = new SimulatedGroup(5, 1);
+    SimulatedGroup newGroup = createGroup(5, 1);
     List<SimulatedMember> founders = newGroup.members.subList(0, 3);
     founders.subList(1, 3).forEach(member -> member.clockErrorMicros = YEAR_MICROS);
     founders.forEach(SimulatedMember::startProcess);

@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Long pauses, during which a member may move to another machine. All times are simulated. */
-class PauseTest {
+class PauseTest extends ClusterVersionsTest {
   private static final long PAUSE_MICROS = 30 * SECOND_MICROS;
 
   /** The earlier process holds the proxy of member 2, or else finds it absent. */
@@ -144,8 +144,9 @@ class PauseTest {
     requireWaiting(group, earlier.subList(0, 1), "missing: m1");
   }
 
-  private static SimulatedGroup startGroup(int memberCount) {
-    SimulatedGroup group = SimulatedGroup.startGroup(memberCount);
+  @Override
+  SimulatedGroup startGroup(int memberCount) {
+    SimulatedGroup group = super.startGroup(memberCount);
     group.members.forEach(member -> member.hasRebooted = () -> false);
     return group;
   }

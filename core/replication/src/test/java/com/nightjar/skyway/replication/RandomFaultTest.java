@@ -42,6 +42,23 @@ class RandomFaultTest {
         });
   }
 
+  /** Only resumptions and pauses have other rules at the version of a rolling upgrade. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 4, 5})
+  void keepsInvariantsAtClusterVersion5(int memberCount) {
+    runSeeds(
+        memberCount,
+        group -> {
+          group.isVersion6Active = false;
+          group.members.forEach(member -> member.hasRebooted = () -> group.random.nextInt(4) == 0);
+          if (group.random.nextBoolean()) {
+            runSchedule(group);
+          } else {
+            runSchedule(group, faults -> applyFaultsWithLongPauses(group, faults));
+          }
+        });
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {3, 5, 6, 12})
   void keepsInvariantsWhenEarlierMachinesReturnAfterAttestation(int memberCount) {

@@ -8,10 +8,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Starts, restarts and catch-up. All times are simulated. */
-class RecoveryTest {
+class RecoveryTest extends ClusterVersionsTest {
   @Test
   void waitsForEveryMemberAtFirstStart() {
-    SimulatedGroup group = new SimulatedGroup(12, 1);
+    SimulatedGroup group = createGroup(12, 1);
     group.members.subList(0, 11).forEach(SimulatedMember::startProcess);
     group.runFor(2 * SECOND_MICROS);
     assertThat(group.members.subList(0, 11)).noneMatch(member -> member.replicator.isVoting());
@@ -24,7 +24,7 @@ class RecoveryTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 5, 12})
   void losesNothingWhenAllMembersRestart(int memberCount) {
-    SimulatedGroup group = SimulatedGroup.startGroup(memberCount);
+    SimulatedGroup group = startGroup(memberCount);
     assertThat(group.checker.getCommittedCount()).isGreaterThan(100);
     group.members.forEach(SimulatedMember::crashProcess);
     group.startAllMembers();
@@ -33,7 +33,7 @@ class RecoveryTest {
 
   @Test
   void needsElevenDisksAfterMajorityRestartAndToleratesFiveEmptyOnes() {
-    SimulatedGroup group = SimulatedGroup.startGroup(12);
+    SimulatedGroup group = startGroup(12);
     group.members.forEach(SimulatedMember::crashProcess);
     group.members.subList(0, 5).forEach(member -> member.replaceDisk(new SimulatedDisk()));
     group.members.subList(0, 10).forEach(SimulatedMember::startProcess);
@@ -45,7 +45,7 @@ class RecoveryTest {
 
   @Test
   void startsFromRestoredStoresThatDifferAndStampsAboveTheHighest() {
-    SimulatedGroup group = new SimulatedGroup(3, 1);
+    SimulatedGroup group = createGroup(3, 1);
     long highestPosition = (group.getWallMicros() + 2 * SECOND_MICROS) << 10;
     group.getMember(1).disk.storedPosition = highestPosition / 2;
     group.getMember(2).disk.storedPosition = highestPosition;
@@ -61,7 +61,7 @@ class RecoveryTest {
 
   @Test
   void catchesUpAfterShortGapWithBulkFramesAndNoSnapshot() {
-    SimulatedGroup group = SimulatedGroup.startGroup(3);
+    SimulatedGroup group = startGroup(3);
     group.payloadBytes = 10_000;
     group.getMember(0).crashProcess();
     group.runFor(5 * SECOND_MICROS);
@@ -73,7 +73,7 @@ class RecoveryTest {
 
   @Test
   void catchesUpWithStreamThatGrowsByTenMegabytesEachSecond() {
-    SimulatedGroup group = SimulatedGroup.startGroup(3);
+    SimulatedGroup group = startGroup(3);
     group.appendIntervalMicros = 0;
     group.getMember(2).crashProcess();
     for (int step = 0; step < 350; step++) {
@@ -89,7 +89,7 @@ class RecoveryTest {
 
   @Test
   void requestsSnapshotAfterLongGapAndOvertakesMovingLogBase() {
-    SimulatedGroup group = SimulatedGroup.startGroup(3);
+    SimulatedGroup group = startGroup(3);
     group.network.scaleDelays(4);
     group.getMember(0).crashProcess();
     group.runFor(15 * SECOND_MICROS);
@@ -100,7 +100,7 @@ class RecoveryTest {
 
   @Test
   void requestsSnapshotWhenStoreIsOlderThanTruncatedLog() {
-    SimulatedGroup group = SimulatedGroup.startGroup(3);
+    SimulatedGroup group = startGroup(3);
     group.runFor(12 * SECOND_MICROS);
     SimulatedMember member = group.getMember(0);
     member.crashProcess();
@@ -113,7 +113,7 @@ class RecoveryTest {
   @ParameterizedTest
   @ValueSource(longs = {0, 5_000})
   void boundsLogSizeAndRestartsFromTruncatedLog(long appendIntervalMicros) {
-    SimulatedGroup group = SimulatedGroup.startGroup(3);
+    SimulatedGroup group = startGroup(3);
     group.appendIntervalMicros = appendIntervalMicros;
     group.runFor(15 * SECOND_MICROS);
     int recordCount = group.getMember(0).disk.records.size();
@@ -126,7 +126,7 @@ class RecoveryTest {
 
   @Test
   void replicatesLargestPayload() {
-    SimulatedGroup group = SimulatedGroup.startGroup(3);
+    SimulatedGroup group = startGroup(3);
     group.getMember(2).crashProcess();
     SimulatedEntry first = group.getMember(0).appendEntry(0, Replicators.MAX_PAYLOAD_BYTES);
     SimulatedEntry second = group.getMember(0).appendEntry(0, Replicators.MAX_PAYLOAD_BYTES);

@@ -54,12 +54,15 @@ final class SimulatedGroup {
 
   /** Returns a group in which every member can append, under a light load. */
   static SimulatedGroup startGroup(int memberCount) {
-    SimulatedGroup group = new SimulatedGroup(memberCount, 1);
-    group.startAllMembers();
-    group.waitUntilAllCanAppend();
-    group.appendIntervalMicros = 5_000;
-    group.runFor(SECOND_MICROS);
-    return group;
+    return new SimulatedGroup(memberCount, 1).startWithLoad();
+  }
+
+  SimulatedGroup startWithLoad() {
+    startAllMembers();
+    waitUntilAllCanAppend();
+    appendIntervalMicros = 5_000;
+    runFor(SECOND_MICROS);
+    return this;
   }
 
   SimulatedMember getMember(int index) {

@@ -13,12 +13,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Restarts while a minority is down. All times are simulated. */
-class SuspensionTest {
+class SuspensionTest extends ClusterVersionsTest {
   @ParameterizedTest
   @CsvSource({"3, 1, 1", "5, 2, 1", "5, 1, 2", "5, 2, 2", "12, 5, 2", "12, 2, 5", "12, 5, 5"})
   void resumesByProxyWithIntactOldAndEmptyDisks(
       int memberCount, int missingCount, int restartCount) {
-    SimulatedGroup group = SimulatedGroup.startGroup(memberCount);
+    SimulatedGroup group = startGroup(memberCount);
     List<SimulatedDisk> oldDisks = group.members.stream().map(RecoverySteps::copyDisk).toList();
     crashAndSuspend(group, group.members.subList(0, missingCount));
     List<SimulatedMember> restarted =
@@ -35,7 +35,7 @@ class SuspensionTest {
 
   @Test
   void restartsEveryRemainingMemberInTurn() {
-    SimulatedGroup group = SimulatedGroup.startGroup(5);
+    SimulatedGroup group = startGroup(5);
     crashAndSuspend(group, group.members.subList(3, 5));
     for (SimulatedMember member : group.members.subList(0, 3)) {
       member.restartProcess();
@@ -45,7 +45,7 @@ class SuspensionTest {
 
   @Test
   void suspendsSilentMemberOnceItRefusesConnectionsAndLetsItRecoverWithoutRestart() {
-    SimulatedGroup group = SimulatedGroup.startGroup(3);
+    SimulatedGroup group = startGroup(3);
     SimulatedMember isolated = group.getMember(2);
     long incarnation = isolated.replicator.getStatus().incarnation();
     group.network.isolateMember(2, true, true);
@@ -64,7 +64,7 @@ class SuspensionTest {
 
   @Test
   void suspendsNobodyAfterAllMembersPause() {
-    SimulatedGroup group = SimulatedGroup.startGroup(5);
+    SimulatedGroup group = startGroup(5);
     // A resumption takes the next incarnation, and a suspension would lead to a new counter.
     List<Long> expectedIncarnations =
         group.members.stream()
@@ -80,7 +80,7 @@ class SuspensionTest {
 
   @Test
   void suspendsSilentMemberWithinTwoSecondsOfHandover() {
-    SimulatedGroup group = SimulatedGroup.startGroup(3);
+    SimulatedGroup group = startGroup(3);
     group.getMember(2).crashProcess();
     group.runFor(SECOND_MICROS / 4);
     SimulatedMember leaving = group.getMember(1);
@@ -95,7 +95,7 @@ class SuspensionTest {
   @ParameterizedTest
   @CsvSource({"0, 0", "3, 0", "3, 300000"})
   void awaitsProxyOfMemberThatFailedJustBeforeHandover(int stallCount, long failureAgeMicros) {
-    SimulatedGroup group = SimulatedGroup.startGroup(3);
+    SimulatedGroup group = startGroup(3);
     SimulatedMember leaving = group.getMember(1);
     for (int count = 0; count < stallCount; count++) {
       leaving.pauseProcess(700_000);
@@ -114,7 +114,7 @@ class SuspensionTest {
 
   @Test
   void awaitsOnlyOneRoundTripAtHandoverIfAllMembersRun() {
-    SimulatedGroup group = SimulatedGroup.startGroup(12);
+    SimulatedGroup group = startGroup(12);
     SimulatedMember leaving = group.getMember(1);
 
     leaving.replicator.startHandover();
@@ -125,7 +125,7 @@ class SuspensionTest {
 
   @Test
   void dropsProxyAtRestartOfItsHolder() {
-    SimulatedGroup group = SimulatedGroup.startGroup(3);
+    SimulatedGroup group = startGroup(3);
     crashAndSuspend(group, List.of(group.getMember(2)));
     group.getMember(0).crashProcess();
     List<SimulatedMember> others = group.members.subList(1, 3);
@@ -143,7 +143,7 @@ class SuspensionTest {
 
   @Test
   void waitsByProxyWhenMoreThanMinorityOfDisksIsEmpty() {
-    SimulatedGroup group = SimulatedGroup.startGroup(5);
+    SimulatedGroup group = startGroup(5);
     crashAndSuspend(group, List.of(group.getMember(4)));
     List<SimulatedMember> erased = group.members.subList(0, 3);
     erased.forEach(member -> member.restartProcess(new SimulatedDisk()));
@@ -153,7 +153,7 @@ class SuspensionTest {
   /** Two such recoveries need not meet, so a forgotten vote could count. */
   @Test
   void doesNotCountProxiesAsVoters() {
-    SimulatedGroup group = SimulatedGroup.startGroup(7);
+    SimulatedGroup group = startGroup(7);
     crashAndSuspend(group, group.members.subList(5, 7));
     group.network.isBlocked[3][0] = true;
     group.network.isBlocked[4][0] = true;
@@ -169,7 +169,7 @@ class SuspensionTest {
 
   @Test
   void doesNotLetSuspendedMemberCompleteSideOfTooFewVoters() {
-    SimulatedGroup group = SimulatedGroup.startGroup(3);
+    SimulatedGroup group = startGroup(3);
     group.network.isolateMember(2, true, true);
     group.runFor(30 * SECOND_MICROS);
     reportRefusals(group, 2);

@@ -14,11 +14,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Lost disks, first starts and the operator's statements. All times are simulated. */
-class WitnessTest {
+class WitnessTest extends ClusterVersionsTest {
   @ParameterizedTest
   @CsvSource({"3, 2, false", "3, 2, true", "4, 3, false", "5, 3, true", "12, 7, false"})
   void waitsWhenMajorityOfDisksIsLost(int memberCount, int lostCount, boolean isCorrupt) {
-    SimulatedGroup group = SimulatedGroup.startGroup(memberCount);
+    SimulatedGroup group = startGroup(memberCount);
     List<SimulatedMember> lost = group.members.subList(0, lostCount);
     List<SimulatedMember> intact = group.members.subList(lostCount, memberCount);
     intact.forEach(SimulatedMember::crashProcess);
@@ -44,7 +44,7 @@ class WitnessTest {
   @ParameterizedTest
   @CsvSource({"3, 1, 1", "3, 1, 2", "5, 2, 1", "5, 1, 2", "12, 5, 2", "12, 5, 7", "12, 2, 10"})
   void resumesWithoutLossOnlyAfterAttestation(int memberCount, int missingCount, int restartCount) {
-    SimulatedGroup group = SimulatedGroup.startGroup(memberCount);
+    SimulatedGroup group = startGroup(memberCount);
     group.members.subList(0, missingCount).forEach(SimulatedMember::crashProcess);
     commitEntry(group, group.members.getLast());
     List<SimulatedMember> restarted =
@@ -59,7 +59,7 @@ class WitnessTest {
 
   @Test
   void needsMajorityOfAttestedOrVotingMembers() {
-    SimulatedGroup group = SimulatedGroup.startGroup(12);
+    SimulatedGroup group = startGroup(12);
     group.members.forEach(SimulatedMember::crashProcess);
     List<SimulatedMember> six = group.members.subList(0, 6);
     six.forEach(SimulatedMember::startProcess);
@@ -73,7 +73,7 @@ class WitnessTest {
 
   @Test
   void dropsAttestationAtRestartAndRefusesLateOne() {
-    SimulatedGroup group = SimulatedGroup.startGroup(3);
+    SimulatedGroup group = startGroup(3);
     group.members.forEach(SimulatedMember::crashProcess);
     SimulatedMember member = group.getMember(0);
     member.startProcess();
@@ -93,7 +93,7 @@ class WitnessTest {
 
   @Test
   void startsNewGroupWithMajorityOnOperatorsStatement() {
-    SimulatedGroup group = new SimulatedGroup(5, 1);
+    SimulatedGroup group = createGroup(5, 1);
     List<SimulatedMember> founders = group.members.subList(0, 3);
     founders.forEach(SimulatedMember::startProcess);
     requireWaiting(group, founders, "missing: m3, m4", "skyway cluster bootstrap");
@@ -106,7 +106,7 @@ class WitnessTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
   void makesNoFirstStartAfterDataWasSetAside(int memberCount) {
-    SimulatedGroup group = new SimulatedGroup(memberCount, 1);
+    SimulatedGroup group = createGroup(memberCount, 1);
     group.getMember(0).disk.hasLostData = true;
     group.startAllMembers();
     requireWaiting(group, group.members, "corrupt: m0", "skyway salvage");
@@ -117,7 +117,7 @@ class WitnessTest {
   @ParameterizedTest
   @CsvSource({"1, 1", "3, 3", "3, 1"})
   void needsStatementOnceFirstStartHasExpiredForAnyMember(int memberCount, int expiredCount) {
-    SimulatedGroup group = new SimulatedGroup(memberCount, 1);
+    SimulatedGroup group = createGroup(memberCount, 1);
     group
         .members
         .subList(0, expiredCount)
@@ -131,7 +131,7 @@ class WitnessTest {
   @ParameterizedTest
   @ValueSource(longs = {-3_600, 3_600})
   void judgesFirstStartDeadlineByMedianClock(long remainingSeconds) {
-    SimulatedGroup group = new SimulatedGroup(3, 1);
+    SimulatedGroup group = createGroup(3, 1);
     long remainingMicros = remainingSeconds * SECOND_MICROS;
     group.members.forEach(
         member -> member.firstStartDeadlineMicros = group.getWallMicros() + remainingMicros);
@@ -145,7 +145,7 @@ class WitnessTest {
 
   @Test
   void waitsForRestoredStoreThatMajorityLacks() {
-    SimulatedGroup group = new SimulatedGroup(3, 1);
+    SimulatedGroup group = createGroup(3, 1);
     long originPosition = group.getWallMicros() << 10;
     group.members.forEach(member -> member.originPosition = originPosition);
     group.getMember(2).disk.storedPosition = originPosition;
@@ -159,7 +159,7 @@ class WitnessTest {
 
   @Test
   void dropsWitnessMarkOfLogThatLostItsPrefix() {
-    SimulatedGroup group = SimulatedGroup.startGroup(3);
+    SimulatedGroup group = startGroup(3);
     group.members.forEach(SimulatedMember::restartProcess);
     group.verifyConvergence();
     group.members.forEach(SimulatedMember::crashProcess);

@@ -151,6 +151,17 @@ final class ClockScheduleTest {
         .isEqualTo(ErrorCode.INVALID_REQUEST);
   }
 
+  /** Expects the known issue clock-lead-refuses-flights. The clocks of shard 1 were never wrong. */
+  @Test
+  void refusesImminentFlightInOtherShardAfterClocksOfOneShardWereAhead() {
+    movePositionsAhead(script.cluster.listGroup(node));
+    Reservation reservation = new Reservation(CellSet.of(cell), 1, createWindowAfter(0));
+    Plan flight = script.createPlan(1, List.of(reservation), List.of());
+
+    assertThat(script.awaitError(script.sendPlan(script.getNode(1, 0), flight)))
+        .isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
   @Test
   void decidesCrossingPlanAfterClocksOfOneShardWereAhead() {
     movePositionsAhead(script.cluster.listGroup(node));

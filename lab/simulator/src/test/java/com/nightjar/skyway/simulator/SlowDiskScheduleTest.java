@@ -4,6 +4,7 @@ import static com.nightjar.skyway.simulator.ScriptedCluster.SECOND_MICROS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.replica.Acknowledgement;
@@ -49,6 +50,20 @@ final class SlowDiskScheduleTest {
     script.checkPromises();
   }
 
+  /** Expects the known issue slow-disks-delay-failover. */
+  @Test
+  void takesOverThreeSyncsForVerdictAfterSlowNodeFails() {
+    long syncMicros = 3 * SECOND_MICROS;
+    ScriptedCluster script = new ScriptedCluster(3, 1);
+    script.cluster.getNodes().subList(1, 3).forEach(node -> node.setSlowSync(syncMicros));
+    script.loop.runFor(10 * syncMicros);
+    assertThat(measureMaxLatencyMicros(script)).isLessThan(2 * syncMicros + SECOND_MICROS);
+
+    script.getNode(0, 2).crashNode();
+
+    assertThat(measureMaxLatencyMicros(script)).isGreaterThan(3 * syncMicros);
+  }
+
   @Test
   void marksReadsStaleAtSameLagAsWithFastDisks() {
     ScriptedCluster script = new ScriptedCluster(3, 1);
@@ -67,6 +82,25 @@ final class SlowDiskScheduleTest {
     }
 
     assertThat(staleCount).isBetween(1, 60);
+  }
+
+  /** Sends plans to the first node for 6 s, and returns the longest time to a verdict. */
+  private static long measureMaxLatencyMicros(ScriptedCluster script) {
+    List<History.Exchange<Submission, Acknowledgement>> submissions = new ArrayList<>();
+    History history = script.simulator.getHistory();
+    for (int index = 0; index < 30; index++) {
+      Plan flight = script.createFlight(1, script.getCell(0));
+      submissions.add(
+          history.submitPlan(script.getNode(0, 0), flight, Positions.ORIGIN, 30_000, _ -> {}));
+      script.loop.runFor(SECOND_MICROS / 5);
+    }
+    script.loop.runUntil(
+        () -> submissions.stream().allMatch(History.Exchange::isAnswered), 30 * SECOND_MICROS);
+    return submissions.stream()
+        .filter(submission -> submission.result != null && submission.result.verdict() != null)
+        .mapToLong(submission -> submission.receiveMicros - submission.sendMicros)
+        .max()
+        .orElseThrow();
   }
 
   private static List<SimulatedNode> leaveBareMajority(ScriptedCluster script) {

@@ -155,8 +155,8 @@ Each cell comes from the linked file, and a script has checked that every named 
 | K32 | [bandwidth-drop-stops-verdicts](bug-bandwidth-drop-stops-verdicts.md) | partly fixed | `NarrowLinkTest.lagsBeyondTheLimitWhenCapacityFallsToOneFifth` | none stated; no gain shown on real nodes |
 | K33 | [recovering-node-api](bug-recovering-node-api.md) | fixed | `RejoinMonitorTest` | beside silent peers, ports open after 20 s instead of 5 |
 | K34 | [client-overloads-configured-node](bug-client-overloads-configured-node.md) | fixed | `ClientOutcomeTest` | up to 5 s after a failed probe |
-| K35 | [slow-disks-delay-failover](bug-slow-disks-delay-failover.md) | open | none | no fix |
-| K36 | [clock-lead-refuses-flights](bug-clock-lead-refuses-flights.md) | open | none | no fix |
+| K35 | [slow-disks-delay-failover](bug-slow-disks-delay-failover.md) | open | `SlowDiskScheduleTest.takesOverThreeSyncsForVerdictAfterSlowNodeFails` | no fix |
+| K36 | [clock-lead-refuses-flights](bug-clock-lead-refuses-flights.md) | open | `ClockScheduleTest.refusesImminentFlightInOtherShardAfterClocksOfOneShardWereAhead` | no fix |
 | K37 | [pending-plans-refuse-independent-ones](bug-pending-plans-refuse-independent-ones.md), [block-repair](block-repair.md) | partly fixed; a feed and a repair still wait | `LimitScheduleTest.decidesIndependentPlanBesideManySmallPendingOnes` | dry runs at the limit, and up to 96 MiB more |
 | K38 | [memory-limits-refuse-early](bug-memory-limits-refuse-early.md) | open | `ChangeBudgetTest.refusesChangeOfSameCellsAfterSupersededOnes` | no fix |
 | K39 | [finalization-withholds-refusal](bug-finalization-withholds-refusal.md) | fixed | `WriteAttemptTest.withholdsOnlyRefusalThatConcurrentFinalizationCanReverse` | none stated |
@@ -172,7 +172,7 @@ Each cell comes from the linked file, and a script has checked that every named 
 | K49 | [unreproduced-reports](bug-unreproduced-reports.md) | not reproduced | none | no fix |
 | K50 | [unreproduced-reports](bug-unreproduced-reports.md) | not reproduced | none | no fix |
 | K51 | [unreproduced-reports](bug-unreproduced-reports.md) | not reproduced | none | no fix |
-| K52 | [unreproduced-reports](bug-unreproduced-reports.md) | not reproduced | none | no fix |
+| K52 | [unreproduced-reports](bug-unreproduced-reports.md) | not reproduced | none | four of the eight seeds are traced to fixed causes |
 | K53 | [unreproduced-reports](bug-unreproduced-reports.md) | not reproduced | none | no fix |
 | K54 | [move-leaves-outcomes-unknown](bug-move-leaves-outcomes-unknown.md) | open | none | no fix |
 | K55 | [returning-node-misses-suspension](bug-returning-node-misses-suspension.md) | partly fixed; the check still permits 403 for 12 s | `test_node_learns_a_provisional_suspension_when_it_returns` | the first plans after a return wait for one query |
@@ -203,7 +203,7 @@ Each cell comes from the linked file, and a script has checked that every named 
 | a lead: a plain resend after a salvage | [delayed-flight-books-twice-after-salvage](bug-delayed-flight-books-twice-after-salvage.md) | fixed | `test_resend_of_a_lost_delayed_flight_books_nothing_beside_its_kept_amendment` | 120 hashes for such a resend |
 | a lead: an archive's stubs | [maintenance-leads](bug-maintenance-leads.md) | fixed | `RepeatedArchiveTest.nodesFreeTheSpaceOfEachFileBeforeTheNextStarts` | at most 5 million plans in a file |
 | a lead: logs after a rollback | [maintenance-leads](bug-maintenance-leads.md) | no fix possible | none | no fix |
-| fixes 1 | [earlier-process-helps-empty-disk](bug-earlier-process-helps-empty-disk.md) | fixed | `MachineTest` | three more waits in even groups |
+| fixes 1 | [earlier-process-helps-empty-disk](bug-earlier-process-helps-empty-disk.md) | fixed | `MachineTest` | four more waits in even groups |
 | the salvage sweeps | [salvage-sources](salvage-sources.md) | fixed | `MaintenanceChainTest`, `RandomSalvageTest` | none stated |
 | v5 airspace 1 | [zone-matching-regressions](bug-zone-matching-regressions.md) | fixed | `ZoneIdentityClusterTest.renumberedRowsCountAsMissing` | more comparisons of changed zones |
 | v5 airspace 2 | [zone-matching-regressions](bug-zone-matching-regressions.md) | fixed | none | more comparisons of changed zones |

@@ -16,4 +16,7 @@ The simulator's clients now send that second query too, and `QueryChecker` judge
 
 **Test.** `CurrentResponsesTest.keepsLatestConsistencyForPlanThatIsNotStored`. The seed replays with `bin/skyway simulate --first-seed 50018553 --seeds 1` at that commit. There is no scripted schedule yet.
 
+**Replay.** The seed still fails at that commit, because its checker judges the first query. With the API's second query added there, the node answers that a layout change has replaced it, with and without the mode.
+So this seed shows no wrong answer to a client, and the 404 remains reasoned. It needs a node that stays in the new layout, and whose new replica lags.
+
 **Retest.** An independent tester (a model) read the seven other reads of two steps, whose first query always waits. All 8,957 `latest` reads at other nodes succeeded through seven layout changes with paused nodes. That script was not run before the fix.

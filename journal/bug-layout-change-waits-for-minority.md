@@ -32,3 +32,4 @@ majority of every new group, and `FounderSelector` decides who may start a group
 
 **Cost.** A cut-off node delays the command by 10 s. An absent new node is not marked as [unused](../docs/protocol.md#unused-disks), so until it has joined it counts as a lost disk: with three regions,
 the loss of another disk of its group then needs a salvage, not only an attestation. The command still waits for a new node of an added or working region that has never joined; abort, and omit or replace it.
+`test_change_completes_without_the_node_of_an_added_region` expects that wait. Ending it needs a way to tell a late machine from a wrong address, such as an option that names the node.

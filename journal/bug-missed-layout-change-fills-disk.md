@@ -18,3 +18,4 @@ Waiting with a reason, which the tester suggested, was not built: the node would
 **Test.** `test_node_that_missed_a_change_frees_its_disk_once_a_majority_has_the_plans`, which also requires that the data stays without that majority. The tester's script shows the bug on release 0.4.0.
 
 **Open.** The copy does not pause meanwhile. If the node's own shard serves while another has no majority, the disk can still fill. And a start still needs space for its small files.
+`test_node_that_missed_a_change_copies_only_with_enough_space_while_another_shard_is_down` expects the copy that its own estimate cannot fit; it does not fill a real disk.

@@ -6,4 +6,7 @@ Status: open
 An independent tester (a model) [slowed the log writes](quorum-floor.md#checks) of two of three nodes to 3 s, and killed one of them. Verdicts then took up to 11.6 s, which is four writes, and requests got 503 for about 1.4 s.
 The manual had promised two writes, and now states four.
 
-The further writes were not traced, and no fix was tried. No test has this failure; `test_bare_majority_decides_every_plan_while_log_writes_are_slow` covers slow disks without one.
+**Test.** `SlowDiskScheduleTest.takesOverThreeSyncsForVerdictAfterSlowNodeFails` expects it. With the same disks, verdicts take up to 6.1 s before the failure, and 12.0 s after it.
+
+**What a fix needs.** By reading, a verdict waits for the failed stream's watermark. That takes two records in turn: a fence and a limit, or a promise and a seal. Each waits for the running sync, and then for its own.
+Both are part of the safety argument, so a fix has to close a stream in one durable round, or start a sync while another runs. Neither was tried.

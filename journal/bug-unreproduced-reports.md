@@ -12,13 +12,22 @@ The project's earlier measurements and reviews recorded these. They have no test
 | K49 | [Stalls of 0.5 s](marking-cycles.md) every 15 s from 2.5 million plans on, [spikes](separate-machines.md) to 1.5 s in ten minutes, and p99s of 4 to 6 s in three [fault runs](fault-runs.md). |
 | K50 | Three restarted nodes [idled for 3 s](rejoin-time.md), and lost their majority. After [another restart](load-spreading.md) the median was 3 to 4 s. |
 | K51 | In the [promise check](promise-check.md), `/metrics` gave no value under load, a node on busy cores did not exit within 15 s, and `PreambleHandler` logged a `NoSuchElementException`. |
-| K52 | Simulator seeds that replay only at their commits: [13240480](fault-runs.md), in which a valid flight got 400, and [seven without progress](quorum-floor.md). |
+| K52 | Simulator seed 7100128 and three layout changes at dbdd6561 made [no progress](quorum-floor.md). Four other seeds are traced below. |
 | K53 | One run of the rolling upgrade's test took 517 s of its 600. |
 
-The journal and the history record no attempt to reproduce the K entries during the work on 0.5.0.
+The journal and the history record no attempt to reproduce the other K entries during the work on 0.5.0.
 
 One part of known 16 is [fixed](bug-added-node-opens-api-early.md). The other was an error of `lab/promise-check`, which expected a clearance until the end of a flight's last slot. It now uses the flight's exact end, as the nodes do.
 [The solver's exception](bug-solver-null-pointer.md) has its own file.
 
 Two suspicions were not bugs. gRPC omits `extended_parts`, `exit_freeze_windows` and `silent`, but the id omits them too and the node sets them (`GrpcApiTest.resendsReadPlanUnderItsIdWithoutAnnotationsOfNode`).
 `submitFlight` need not poll: the node reports a pending delay as 504, and the client resends (`ClientOutcomeTest.resendsDelayedFlightUntilItHasVerdict`).
+
+## The seeds of K52
+
+Each of these was replayed at its commit, and failed again.
+
+| seed | commit | cause | now |
+|---|---|---|---|
+| 13240480 | 326d3e70 | A node whose position clock lagged by 1 s added that lag, and gave 400 for a flight 0.44 s before its end. A node without the lag then saved the resend. The suspected margin of amendments had no part. | `SubmissionGate` gives 400 only once the service time has passed the deadline, and `ClockLag` trusts a lag only after 10 s. With the first rule added to that commit, the seed passes. |
+| 96015948, 96016384, 96017970 | ab4143d6 | One shard had applied positions 197, 152 and 47 s above its position clocks, so new plans waited. In the last two, one of its nodes still had a fast clock. | That is the state which [the quorum floor](quorum-floor.md) ends, and which `PositionLeadScheduleTest` scripts. The seeds cannot be run with it. |

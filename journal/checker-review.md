@@ -70,7 +70,7 @@ An independent reviewer (a model) read every test, checker and harness that lost
 
 ## From ffb87025 to f61932a5
 
-An independent tester (a model) read the tests and checkers that lost lines. These are weaker in some respect, and the others are equal or stricter. The replication tests now run version 6, and version 5 keeps only three in `ResumptionTest`.
+An independent tester (a model) read the tests and checkers that lost lines. These are weaker in some respect, and the others are equal or stricter. The replication tests had come to run only version 6. The five classes that extend `ClusterVersionsTest` and 120 random schedules now run version 5 too, and pass.
 
 | file | change | verdict | why |
 |---|---|---|---|

@@ -151,8 +151,8 @@ All 17 audit runs were repeated at 326d3e7, and passed. Of 134,160 new simulator
 - **139 were the checker's error.** Since the simulator shares `HistoryVerifier`, it required a plan to lie above the session of its earliest
   submission. But the lowest attempt counts, so any copy that is sent before the first verdict can set the position. The check now takes the lowest session
   among those copies. A first correction, which ended at the first acknowledgement, left 16 seeds failing. An independent review confirmed the change, and all 139 pass with it.
-- **Seed 13240480 still fails** with `WRONG_VALIDATION`: a flight that was saved or not yet expired got 400, "has wholly ended". The cause is not
-  established. One candidate is `SubmissionChecker`, which extends an amendment's deadline by its targets only within 30 s of that deadline, so a step of the clocks can pass it.
+- **Seed 13240480 still fails** with `WRONG_VALIDATION`: a flight that was saved or not yet expired got 400, "has wholly ended". It was
+  [traced later](bug-unreproduced-reports.md#the-seeds-of-k52) to one node's clock lag.
 
 ## The simulator's faults
 

@@ -50,6 +50,7 @@ A stale marker is noticed because two sets of k among the n − 1 peers meet.
 
 ## What remains
 
+- The argument covers a later quorum of voters. A [disk quorum](bug-earlier-process-counts-as-intact-disk.md) takes the earlier process for one of its f old disks.
 - A clone of a whole machine passes for the original if it has the same file system, machine id and MAC addresses. So does a container whose directory is cloned block by block.
 - Before the finalization the rule is off, as in 0.4.0. Markers are written already, so the finalization starts no wait.
 - On a file system without creation times the marker never matches, so each start counts as one on a new machine.

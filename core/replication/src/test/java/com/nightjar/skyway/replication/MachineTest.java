@@ -7,6 +7,7 @@ import static com.nightjar.skyway.replication.RecoverySteps.replaceMachine;
 import static com.nightjar.skyway.replication.RecoverySteps.requireWaiting;
 import static com.nightjar.skyway.replication.SimulatedGroup.SECOND_MICROS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -119,6 +120,47 @@ class MachineTest {
 
     group.getMember(0).startProcess();
     commitEntry(group, group.getMember(0));
+  }
+
+  /** Expects the known issue attestation-exempts-new-machine. */
+  @Test
+  void recoversOnNewMachineBesideVotersThatWereOnceAttested() {
+    SimulatedGroup group = new SimulatedGroup(6, 1);
+    List<SimulatedMember> founders = group.members.subList(0, 4);
+    founders.forEach(SimulatedMember::startProcess);
+    attestMembers(founders, OperatorStatement.NewGroup::new);
+    commitEntry(group, group.getMember(0));
+    group.startAllMembers();
+    group.waitUntilAllCanAppend();
+    isolateMinority(group);
+    group.getMember(0).crashProcess();
+
+    commitEntry(group, replaceMachine(group, group.getMember(0)));
+  }
+
+  /** Expects the known issue earlier-process-counts-as-intact-disk. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void losesEntryIfEarlierProcessMeetsStoppedMemberAndEmptyDisk(int memberCount) {
+    SimulatedGroup group = startGroup(memberCount);
+    SimulatedMember earlier = group.getMember(0);
+    RecoverySteps.crashAndSuspend(group, List.of(group.members.getLast()));
+    earlier.pauseProcess(1_000 * SECOND_MICROS);
+    SimulatedMember replacement = replaceMachine(group, earlier);
+    commitEntry(group, replacement);
+    replacement.crashProcess();
+    group.getMember(1).crashProcess();
+    group.getMember(1).replaceDisk(new SimulatedDisk());
+    if (memberCount == 4) {
+      group.network.isolateMember(2, true, true);
+    }
+    group.runFor(SECOND_MICROS / 2);
+
+    group.members.set(0, earlier);
+    earlier.endPause();
+    group.startAllMembers();
+    assertThatThrownBy(() -> group.runFor(8 * SECOND_MICROS))
+        .hasMessageStartingWith("watermark superset is violated");
   }
 
   @Test

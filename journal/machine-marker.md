@@ -61,6 +61,11 @@ In an even group a frame and a member record grow by 8 bytes for each member. A 
 
 With the Helm chart the marker lives as long as the pod. A pod that got SIGTERM recovers by proxy. One that was lost waits only while exactly five other regions of twelve are silent.
 
+In one simulator seed of five, every reboot is now a start on a new machine. Seeds 70000001 to 70000400 passed. They counted 42 runs that needed `attest` (10.5%; 9.4% of 2,000 before), and none for a new machine.
+That says little about this rule: only one seed in eight has 4 or 12 regions, so about ten seeds could reach it.
+
+On six real nodes, the tester's schedule lost the plan before the change. After it the replacement waited, the first plan got 503, and all six agreed after the partition. Each ran once.
+
 ## A test that depended on its seed
 
 The longer frames made `BareMajorityTest.startsNoElectionForStallAtTheEndOfPartition` fail. It failed for 2 of 12 seeds both before and after the change.

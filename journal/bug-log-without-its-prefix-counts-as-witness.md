@@ -3,7 +3,7 @@
 Reports: a review of the scrub
 Status: fixed
 
-A reviewer (a model) read that a node could forget votes unnoticed. It showed on real processes: an isolated node's only written segment was deleted, and the scrub continued in the next one. A peer lost its disk too. After a restart the three nodes served, although two disks had lost the votes for an acknowledged plan. The plan survived only because a store already had it.
+A reviewer (a model) read that a node could forget votes unnoticed. It showed on real processes: an isolated node's only written segment was deleted, and the scrub continued in the next one. A peer lost its disk too. After a restart the three nodes served, although two disks had lost the votes for an acknowledged plan. The plan itself survived, presumably in the first node's store. With the fix they wait, and name both disks.
 
 **Cause.** A log may start anywhere, since checkpoints drop its prefix. The replay noticed a lost prefix only if a later record continued a stream, and an isolated node appends no entries. It does write checkpoints, and its peers' incarnations, and both repeat the witness mark. The scrub is not needed: the first of several segments can vanish on a stopped node too. A salvage had the same mistake, and the commands that read stopped nodes had no such check at all.
 

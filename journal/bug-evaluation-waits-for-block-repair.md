@@ -15,6 +15,6 @@ Independent testers (models) saw a node answer 503 to all requests while one res
 | raise the exception for every reader | A load, a checkpoint and an evaluation have changed state by then, and cannot repeat the step |
 | **raise it in a scope that the caller opens** | Chosen. It costs one `ScopedValue` binding for each submitted plan and read, which was not measured |
 
-**Remains.** An evaluation still waits if it reads the block: for a target that has left memory, for a freeze that the plan leaves, or for a duplicate of an ended plan. So does the copy of a layout change. That takes two queries to the nearest live peer. If no peer has the block, the node exits after 15 s, and after 120 s if a majority is silent. A fix must suspend the attempt in the middle of its evaluation, and defer it so that later plans can be stored. That was not tried.
+**Remains.** An evaluation still waits if it reads the block: for a target that has left memory, for a freeze that the plan leaves, or for a duplicate of an ended plan. So does the copy of a layout change. That takes two queries to the nearest live peer. If no peer has the block, the node exits after 15 s, and after 120 s if a majority is silent. A fix must suspend the attempt in the middle of its evaluation, and defer it so that later plans can be stored. That was not built. A second reading found three obstacles: the engine resumes a suspended evaluation in every step, with no event that could wake it; `registerAttempt` reads the history after it has changed state; and so does the replica's summary of a deferred attempt. While a peer has the block, the fix would save two round trips, once for each damaged block.
 
 **Tests.** `test_requests_that_need_no_damaged_block_do_not_wait_for_its_repair` and `BlockRepairTest`. `test_partition_decides_other_plans_while_an_evaluation_needs_a_damaged_block` is expected to fail.

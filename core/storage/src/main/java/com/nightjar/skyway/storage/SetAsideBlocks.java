@@ -81,13 +81,26 @@ final class SetAsideBlocks {
   /**
    * Returns the offset of the last intact block through {@code position}, or 0 unless {@code store}
    * has its plans. They prove that both stores hold one history: data of another may be set aside
-   * too.
+   * too. Beyond the last descriptor, it returns the offset of a copied plan.
    */
   private long findCopiedBytes(PlanStore store, long position) throws IOException {
+    Path descriptorFile = directory.resolve(BlockWriter.DESCRIPTOR_FILE_NAME);
+    CopiedPlanSearch search =
+        new CopiedPlanSearch(directory.resolve(BlockWriter.DATA_FILE_NAME), store, position);
+    if (Files.notExists(descriptorFile)) {
+      return search.findLastOffset(freedBytes);
+    }
     try (BlockReader blocks = new BlockReader(directory, () -> ArchivedRange.NONE)) {
-      blocks.setBlockCount(
-          Files.size(directory.resolve(BlockWriter.DESCRIPTOR_FILE_NAME)) / BlockDescriptor.BYTES);
+      blocks.setBlockCount(Files.size(descriptorFile) / BlockDescriptor.BYTES);
       long endIndex = blocks.findBlockIndex(position + 1);
+      if (endIndex == blocks.getBlockCount()) {
+        long startOffset =
+            Math.max(freedBytes, endIndex == 0 ? 0 : blocks.readDescriptor(endIndex - 1).offset());
+        long planOffset = search.findLastOffset(startOffset);
+        if (planOffset > startOffset) {
+          return planOffset;
+        }
+      }
       for (long index = endIndex - 1;
           index >= Math.max(0, endIndex - MAX_EXAMINED_BLOCK_COUNT);
           index--) {

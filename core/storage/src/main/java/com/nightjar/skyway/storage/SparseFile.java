@@ -75,6 +75,11 @@ final class SparseFile implements Closeable {
     return byteCount;
   }
 
+  /** Returns the first offset from {@code startOffset} on that is in no hole, or -1. */
+  long findDataOffset(long startOffset) throws IOException {
+    return callFunction(LSEEK, descriptor, startOffset, SEEK_DATA);
+  }
+
   private void punchHole(long offset, long byteCount) throws IOException {
     callFunction(
         FALLOCATE, descriptor, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, byteCount);

@@ -8,10 +8,13 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A store that was set aside loses a block only on a full disk, and only once it is copied. */
 class SetAsideBlocksTest {
@@ -35,6 +38,38 @@ class SetAsideBlocksTest {
     assertThat(listOldPlans())
         .containsAll(plans.subList(500, 1000))
         .doesNotContainAnyElementsOf(plans.subList(0, 450));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 0, 100})
+  void freesOnlyCopiedBlocksBeyondEndOfDescriptors(int descriptorBytes) throws IOException {
+    Path file = root.resolve("old").resolve(BlockWriter.DESCRIPTOR_FILE_NAME);
+    byte[] descriptors = Files.readAllBytes(file);
+    if (descriptorBytes < 0) {
+      Files.delete(file);
+    } else {
+      Files.write(file, Arrays.copyOf(descriptors, descriptorBytes));
+    }
+
+    copyPlans(plans.subList(0, 500), UNAVAILABLE_BYTES);
+
+    Files.write(file, descriptors);
+    // The hole can end inside the block of the last copied plan.
+    assertThat(listOldPlans())
+        .containsAll(plans.subList(530, 1000))
+        .doesNotContainAnyElementsOf(plans.subList(0, 450));
+  }
+
+  @Test
+  void keepsBlocksOfAnotherHistoryWithoutDescriptors() throws IOException {
+    Path file = root.resolve("old").resolve(BlockWriter.DESCRIPTOR_FILE_NAME);
+    byte[] descriptors = Files.readAllBytes(file);
+    Files.delete(file);
+
+    copyPlans(TestPlans.createHistory(2, 1000), UNAVAILABLE_BYTES);
+
+    Files.write(file, descriptors);
+    assertThat(listOldPlans()).isEqualTo(plans);
   }
 
   @Test

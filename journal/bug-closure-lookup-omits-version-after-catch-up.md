@@ -11,5 +11,6 @@ Its lookups omitted that plan at once, although other replicas had answered it. 
 **Fix.** The lookup omits only what lay below the replica's append position 1 s ago on its monotonic clock.
 
 **Limit.** After that second the version is still omitted, because an area must be closable while another shard has no majority. The effect is a second freeze, which a later repetition merges.
+A tester suspected that during a shard's return. In 12 simulated returns, a later plan in the same cells was never decided while the lookup omitted a lower one. Twice the earlier plan was retried *above* it, which a closure's lease prevents.
 
 **Test.** `HealthyShardTest.lookupOfClosureAfterCatchUpHasVersionThatOtherReplicasHaveDecided`.

@@ -9,4 +9,6 @@ An independent tester (a model) found it in [the fix for a zone's parts](bug-rev
 
 **Fix.** Without an unreplaced part, the reference names the parts that were replaced last. The command then builds the same cancellation, and gets its verdict.
 
+**Retest.** After a renaming, the old reference then cancelled one activation (v8 users 3). It now fails if those parts have a current version: `cancellationByAnEarlierReferenceReopensNoActivation`.
+
 **Test.** `ZoneActivationClusterTest.repeatedCancellationOfSeveralActivationsSavesNothing`, and `ZoneSweepTest`.

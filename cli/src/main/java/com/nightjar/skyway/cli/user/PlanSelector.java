@@ -141,9 +141,17 @@ final class PlanSelector {
         unreplaced.isEmpty()
             ? ZoneClosures.listLastReplacedParts(client, owner, reference)
             : unreplaced;
-    return parts.stream().allMatch(part -> part.reference().equals(reference))
-        ? readPlans(client, connection)
-        : parts.stream().map(part -> client.readPlan(part.id())).toList();
+    if (parts.stream().allMatch(part -> part.reference().equals(reference))) {
+      return readPlans(client, connection);
+    }
+    List<PlanAnswer> answers = parts.stream().map(part -> client.readPlan(part.id())).toList();
+    if (unreplaced.isEmpty() && answers.getFirst().current() instanceof PlanId current) {
+      throw new RequestException(
+          ErrorCode.NOT_FOUND,
+          "the zone \"%s\" has another reference now; see its plan %s"
+              .formatted(reference, current));
+    }
+    return answers;
   }
 
   /** Returns the closures that {@link #listClosureIds} selects by {@code reference}. */

@@ -29,8 +29,9 @@ final class ZoneClosures {
   private ZoneClosures() {}
 
   /**
-   * Returns the unreplaced parts of the zone of {@code closure}. Before cluster version 6 each
-   * further activation has an order number, like another zone with its name, but has its outline.
+   * Returns the unreplaced parts of the zone of {@code closure}. They share an outline, but can
+   * differ in their qualifiers and order numbers. A part that has ended also keeps its zone's
+   * earlier name.
    */
   static List<ListedPlan> listParts(SkywayClient client, Plan closure) {
     String owner = closure.operator();
@@ -43,12 +44,18 @@ final class ZoneClosures {
     String name = getComparedName(reference);
     String sourcePrefix =
         reference.substring(0, reference.indexOf('/', ZoneSync.REFERENCE_PREFIX.length()) + 1);
-    boolean hasOrderNumber = !References.removeOrderNumber(reference).equals(reference);
-    String prefix = hasOrderNumber ? sourcePrefix : sourcePrefix + "#";
-    readListing(after -> client.listUnreplacedPlans(owner, prefix, after)).stream()
+    long nowSeconds = client.readServiceTime().getEpochSecond();
+    boolean hasEnded =
+        parts.stream()
+            .map(part -> Objects.requireNonNull(getPlan(part).findEnclosingWindow()))
+            .allMatch(window -> window.getEndSeconds() <= nowSeconds);
+    (hasEnded ? Stream.of(sourcePrefix) : Stream.of(name, sourcePrefix + "#"))
+        .flatMap(prefix ->
+            readListing(after -> client.listUnreplacedPlans(owner, prefix, after)).stream())
         .filter(listed -> !Collections.disjoint(outlines, listOutlines(getPlan(listed))))
         .map(listed -> References.removePartNumber(listed.reference()))
-        .filter(other -> !other.equals(reference) && getComparedName(other).equals(name))
+        .filter(
+            other -> !other.equals(reference) && (hasEnded || getComparedName(other).equals(name)))
         .distinct()
         .flatMap(other -> PlanSelector.findClosures(client, owner, other).stream())
         .filter(listed -> !Collections.disjoint(outlines, listOutlines(getPlan(listed))))
@@ -76,7 +83,8 @@ final class ZoneClosures {
   }
 
   private static String getComparedName(String reference) {
-    return References.truncateText(References.removeOrderNumber(reference), COMPARED_LENGTH);
+    return References.truncateText(
+        References.removeQualifier(References.removeOrderNumber(reference)), COMPARED_LENGTH);
   }
 
   private static Plan getPlan(ListedPlan listed) {

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.ZoneSyncAnswer;
 import com.nightjar.skyway.cli.CommandResult;
+import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Permits;
 import com.nightjar.skyway.model.PlanId;
 import java.io.IOException;
@@ -141,6 +143,68 @@ class ZoneActivationClusterTest extends AbstractZoneClusterTest {
     assertThat(second.exitCode()).as("%s", second).isZero();
     assertThat(second).isEqualTo(first);
     assertThat(source.listPlans()).hasSize(1);
+  }
+
+  @Test
+  void cancellationByAnEarlierReferenceReopensNoActivation() throws IOException {
+    List<Map<String, Object>> file =
+        new ArrayList<>(createActivations(Instant.now().plusSeconds(86_400)));
+    source.syncZones(file);
+    file.add(createZone("a", "", 3, 4));
+    source.syncZones(file);
+    List<PlanId> ids = source.listPlans().stream().map(ListedPlan::id).toList();
+
+    assertThat(runAsSource("cancel", "--reference=zones/ch/a").exitCode()).isOne();
+
+    assertThat(source.listPlans()).extracting(ListedPlan::id).isEqualTo(ids);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-300, R-12 [west]", "-300, Arena", "3600, R-12 [west] (2/2)"})
+  void revocationReachesAnActivationWithAnotherReference(long endOffsetSeconds, String otherName)
+      throws IOException {
+    submitEndedClosure("R-12 (1/2)", PERMITS, endOffsetSeconds);
+    submitEndedClosure(otherName, PERMITS, 7200);
+
+    assertThat(runAsSource("permit", "--reference=zones/ch/R-12", "--revoke=acme").exitCode())
+        .isZero();
+
+    assertThat(ZoneSource.findPermits(source.listPlans(), 0, Instant.now().plusSeconds(7100)))
+        .isEqualTo(new Permits(List.of(), true));
+  }
+
+  /** The first run ends before its plan with {@code planIndex}. Then bolt gets one permit. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void resumedSyncGivesTheNewActivationItsPermits(int planIndex) throws IOException {
+    Instant tomorrow = Instant.now().plusSeconds(86_400);
+    List<Map<String, Object>> file = createActivations(tomorrow);
+    source.syncZones(file.subList(0, 1));
+    source.changePermits(0, _ -> PERMITS);
+    AtomicInteger planCount = new AtomicInteger();
+    runSync(
+        file,
+        _ -> {
+          if (planCount.getAndIncrement() >= planIndex) {
+            throw SubmissionProxy.createFailure(ErrorCode.UNAVAILABLE);
+          }
+        });
+    source.changePermits(0, _ -> new Permits(List.of("acme", "bolt"), true));
+
+    source.syncZones(file);
+
+    assertThat(ZoneSource.findPermits(source.listPlans(), 0, tomorrow.plusSeconds(900)))
+        .isEqualTo(PERMITS);
+  }
+
+  @Test
+  void grantForOneActivationReachesNoOther() {
+    Instant tomorrow = Instant.now().plusSeconds(86_400);
+    source.syncZones(createActivations(tomorrow));
+    source.changePermits(0, _ -> new Permits(List.of("acme"), false));
+    source.changePermits(0, _ -> PERMITS);
+
+    assertThat(source.syncZones(createActivations(tomorrow)).changes()).isEmpty();
   }
 
   @Test

@@ -10,6 +10,7 @@ public final class References {
 
   private static final Pattern PART_NUMBER = Pattern.compile(" \\((\\d+)/(\\d+)\\)$");
   private static final Pattern ORDER_NUMBER = Pattern.compile("(?<=^zones/[^/]{1,32}/)(#\\d+ )+");
+  private static final Pattern QUALIFIER = Pattern.compile(" \\[[^\\[]*]$");
   private static final String CANCELLATION_SUFFIX = " (cancellation)";
 
   private References() {}
@@ -27,6 +28,11 @@ public final class References {
   /** Turns {@code zones/SOURCE/#2 NAME}, as release 0.4.0 names a zone, into {@code .../NAME}. */
   public static String removeOrderNumber(String reference) {
     return ORDER_NUMBER.matcher(reference).replaceFirst("");
+  }
+
+  /** Removes the id or checksum in brackets that separates a zone from others with its label. */
+  public static String removeQualifier(String reference) {
+    return QUALIFIER.matcher(reference).replaceFirst("");
   }
 
   /** Returns a publisher's {@code name} in a form that is no other closure's part. */

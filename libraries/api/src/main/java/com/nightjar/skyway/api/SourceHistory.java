@@ -107,7 +107,7 @@ final class SourceHistory {
     String zoneReference = findZone(listed.reference());
     lastReplacedByReference.merge(listed.reference(), listed, SELECT_LAST_REPLACED);
     lastReplacedByReference.merge(zoneReference, listed, SELECT_LAST_REPLACED);
-    String label = SourceZone.QUALIFIER.matcher(zoneReference).replaceFirst("");
+    String label = References.removeQualifier(zoneReference);
     for (StoredClosure ended : endedClosures) {
       if (!uncertainClosures.contains(ended)
           && ended.getEndSeconds() <= Objects.requireNonNull(listed.replacedAt()).getEpochSecond()

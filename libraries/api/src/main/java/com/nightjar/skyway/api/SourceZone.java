@@ -44,9 +44,6 @@ final class SourceZone {
     GEOMETRY
   }
 
-  /** Separates a zone from others with its label. */
-  static final Pattern QUALIFIER = Pattern.compile(" \\[[^\\[]*]$");
-
   private static final Pattern DIGIT = Pattern.compile("\\d");
 
   /** The parts of one feature have equal terms, and so keep the importer's order. */
@@ -86,7 +83,7 @@ final class SourceZone {
       PublishedZone feature,
       List<Plan> parts) {
     this.reference = reference;
-    label = QUALIFIER.matcher(reference).replaceFirst("");
+    label = References.removeQualifier(reference);
     this.legacyReferences = legacyReferences;
     legacyLabel =
         References.removeOrderNumber(References.removePartNumber(legacyReferences.getFirst()));

@@ -31,6 +31,20 @@ final class StoredClosure {
     permits = getPermits(plan);
   }
 
+  private StoredClosure(StoredClosure other, Permits permits) {
+    listed = other.listed;
+    zoneReference = other.zoneReference;
+    plan = other.plan;
+    hasEnded = other.hasEnded;
+    geometry = other.geometry;
+    this.permits = permits;
+  }
+
+  /** Returns this closure with the permits that a sync is to give it. Its plan is unchanged. */
+  StoredClosure withPermits(Permits newPermits) {
+    return new StoredClosure(this, newPermits);
+  }
+
   /** Returns what all freezes of {@code plan} permit. */
   static Permits getPermits(Plan plan) {
     return plan.constraints().stream()
@@ -41,7 +55,7 @@ final class StoredClosure {
 
   /** Returns the {@link SourceZone#label} of the zone for which it was filed. */
   String getLabel() {
-    return SourceZone.QUALIFIER.matcher(zoneReference).replaceFirst("");
+    return References.removeQualifier(zoneReference);
   }
 
   CellSet listCells() {

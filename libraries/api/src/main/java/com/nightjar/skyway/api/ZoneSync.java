@@ -446,7 +446,12 @@ public final class ZoneSync {
                       .collect(Collectors.joining(" or "))));
     }
     Permits initialPermits = new Permits(List.of(), bindsEmergencies);
-    List<ZonePart> zoneParts = ZonePart.createParts(zone, predecessors, initialPermits, comparison);
+    List<ZonePart> zoneParts =
+        ZonePart.createParts(
+            zone,
+            new PendingGrants(service::readPlan).applyGrants(predecessors),
+            initialPermits,
+            comparison);
     for (ZonePart part : zoneParts) {
       if (!part.isRemoved()) {
         PlanValidator.validatePlan(part.plan(), service.getAirspace());

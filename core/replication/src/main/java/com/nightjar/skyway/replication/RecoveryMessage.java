@@ -34,8 +34,10 @@ final class RecoveryMessage {
   }
 
   String describeMinority(int voterMask) {
-    return "too few members vote; waiting for "
-        + joinNames(MemberMasks.createFullMask(memberNames.size()) & ~voterMask);
+    int missingMask = MemberMasks.createFullMask(memberNames.size()) & ~voterMask;
+    return missingMask == 0
+        ? "too few members have confirmed this node's recent frames"
+        : "too few members vote; waiting for " + joinNames(missingMask);
   }
 
   List<String> listNames(int mask) {

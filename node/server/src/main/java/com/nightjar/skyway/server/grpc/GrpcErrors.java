@@ -40,7 +40,8 @@ final class GrpcErrors {
     if (exception instanceof UnknownPlanException unknown) {
       trailers.put(APPLIED_THROUGH_KEY, unknown.getAppliedSet().through());
     }
-    return status.withDescription(exception.getMessage()).asException(trailers);
+    // HTTP/2 forbids whitespace at the end of a header, and a strict client closes the connection.
+    return status.withDescription(exception.getMessage().strip()).asException(trailers);
   }
 
   static SkywayProto.Error createMessage(Throwable failure) {

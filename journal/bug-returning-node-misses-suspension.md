@@ -1,6 +1,6 @@
 # A returning node misses a provisional suspension, or its end
 
-Reports: K20, K55, v6 late 8
+Reports: K20, K55, v8 core 3, v6 late 8
 Status: fixed
 
 A review of the journal (by a model) listed this. A node that was cut off or paused accepted a provisionally suspended operator's plans for up to 10 s, or refused a resumed one's.
@@ -28,4 +28,7 @@ The hold ends after 2 s without those answers, so that a node which is cut off a
 `test_paused_node_admits_no_plan_of_an_operator_that_was_provisionally_suspended_meanwhile` failed before, and the tester's script now admits nothing in ten rounds. Its first version passed without the fix: it sent the plans during the pause, and all got 503.
 `SuspensionRefresherTest` has the other triggers. No backup has a provisional suspension, as the manual says.
 
-**Cost.** Up to 21 more connections for each node after a return, and ten after a suspension. The first plans after a return wait for one TLS query to half of the group. Any other plan reads the clock once more.
+A further tester (a model) paused the last node of the failed shard. It asked only its dead group, and passed plans on to the healthy shard for 0.2 s. A node now also asks its region's other nodes; the test has that case.
+A node of a shard without a majority that is restarted or cut off, and not paused, is held by neither trigger. It polls every 0.5 s, and that tester saw no plan admitted after a restart.
+
+**Cost.** One connection to each other shard's node, and up to 21 more connections for each node after a return, and ten after a suspension. The first plans after a return wait for one TLS query to half of the group. Any other plan reads the clock once more.

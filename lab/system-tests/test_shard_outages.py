@@ -136,30 +136,34 @@ def test_node_learns_a_provisional_suspension_when_it_returns():
             )
 
 
-def test_paused_node_admits_no_plan_of_an_operator_that_was_provisionally_suspended_meanwhile():
-    with Cluster() as cluster:
-        name, start, indexes = cluster.names[-1], get_slot_start(3600), itertools.count()
+@pytest.mark.parametrize(("name", "killed_names"), [("region2-0", []), ("region0-1", ["region1-1", "region2-1"])])
+def test_paused_node_admits_no_plan_of_an_operator_that_was_provisionally_suspended_meanwhile(name, killed_names):
+    with Cluster(shard_count=2 if killed_names else 1) as cluster:
+        cells, start, indexes = cluster.group_cells_by_shard()[0][:1], get_slot_start(3600), itertools.count()
+        for killed_name in killed_names:
+            cluster.kill_nodes(killed_name)
 
         def send_flight(operator: str) -> int:
             index = next(indexes)
-            flight = create_flight(f"order-{index}", start + 60 * index, operator=operator)
+            flight = create_flight(f"order-{index}", start + 60 * index, cells=cells, operator=operator)
             return cluster.send_request("/v1/plans", flight, node=name).status
 
         # The node's next periodic poll can precede its first plan, so one round may miss the interval.
         for operator in (f"operator-{index}" for index in range(8)):
             wait_until(lambda operator=operator: send_flight(operator) == 200, 30, f"{name} decides plans")
             cluster.signal_nodes(signal.SIGSTOP, name)
-            for other_name in cluster.names[:-1]:
+            for other_name in set(cluster.names) - {name, *killed_names}:
                 entry = {"operator": operator, "version": 1, "suspended": True}
                 cluster.require_answer("/v1/suspensions", entry, node=other_name)
             time.sleep(2.2)
             cluster.signal_nodes(signal.SIGCONT, name)
             statuses = [send_flight(operator)]
-            while statuses[-1] == 503 and len(statuses) < 1000:
+            while statuses[-1] == 503 and len(statuses) < (50 if killed_names else 1000):
                 time.sleep(0.01)
                 statuses.append(send_flight(operator))
 
-            assert statuses[-1] == 403, statuses
+            # A node without a majority gives no final refusal.
+            assert statuses[-1] == (503 if killed_names else 403), statuses
 
 
 @pytest.mark.needs_idle_cores

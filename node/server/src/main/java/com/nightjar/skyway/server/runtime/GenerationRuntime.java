@@ -315,6 +315,14 @@ final class GenerationRuntime {
         .toList();
   }
 
+  /** Returns the nodes of this replica's region, by shard. */
+  List<Topology.Node> listRegionNodes() {
+    Topology topology = layout.topology();
+    return IntStream.range(0, topology.getShardCount())
+        .mapToObj(shard -> topology.nodes().get(topology.getNodeIndex(shard, config.getRegion())))
+        .toList();
+  }
+
   /** Returns the nodes of this replica's group, by region. */
   List<Topology.Node> listMembers() {
     Topology topology = layout.topology();

@@ -115,8 +115,8 @@ final class LayoutGossip {
   }
 
   /**
-   * Polls the other {@code members} of this node's group. The result completes once the suspensions
-   * of a majority are merged, or all polls have ended.
+   * Polls {@code members}, which include this node. The result completes once the suspensions of a
+   * majority are merged, or all polls have ended.
    */
   CompletableFuture<Void> pollMajority(
       List<Topology.Node> members, Consumer<ClusterLayouts> receiver) {

@@ -210,7 +210,15 @@ final class LayoutManager {
     return new SuspensionRefresher(
         System::nanoTime,
         () -> generations.getService().getStatus().replication().hasMajority(),
-        () -> gossip.pollMajority(generations.getCurrent().listMembers(), this::receiveLayouts));
+        this::pollSuspensions);
+  }
+
+  /** A node of a failed shard has no group to ask, but passes plans on to its region's nodes. */
+  private CompletableFuture<Void> pollSuspensions() {
+    GenerationRuntime replica = generations.getCurrent();
+    return CompletableFuture.allOf(
+        gossip.pollMajority(replica.listMembers(), this::receiveLayouts),
+        gossip.pollMajority(replica.listRegionNodes(), this::receiveLayouts));
   }
 
   ClusterLayouts getLayouts() {

@@ -9,7 +9,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks the group for the provisional suspensions that this node may have missed while it was
+ * Asks the peers for the provisional suspensions that this node may have missed while it was
  * stopped, paused or cut off. New plans wait for the answers. It is thread-safe.
  */
 final class SuspensionRefresher {

@@ -24,7 +24,8 @@ selects the queue. A single thread that calls it still blocks at a failed shard'
 A later tester (a model) showed that the home shard is the wrong key. A crossing plan whose home is healthy gets 503 at once, and kept that shard's permit for 30 s of retries. At 100 such plans a second, independent plans took 25 s. They also used up its retry budget, and made the client avoid its nodes.
 
 **Fix.** Queues and budgets belong to the set of shards that a write needs (`WriteRoute`). After such a write's 503, the client avoids the node only if a health probe fails too.
-The client cannot know the shards of a replaced plan, so replacements share one further queue for each home shard. There, amendments of crossing flights can still delay other amendments during an outage, but no closure or new emergency.
+The client cannot know the shards of a replaced plan, so replacements share one further queue for each home shard. A further tester (v8 users 6) filled it with 40 amendments of crossing flights a second, and the others then took 23 s. So a replacement now keeps its permit for at most a second.
+Only over 256 failing ones a second still delay the others, and up to 256 for each second of the timeout can be unfinished (`SubmissionLimitsTest.sendsAmendmentWhileEarlierOneWaitsForOtherShard`).
 
 **Test.** `ClientOutcomeTest.refusedCrossingPlansLeaveTheirHomeShardItsQueueAndNode`.
 

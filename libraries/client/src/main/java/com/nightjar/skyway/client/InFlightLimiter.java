@@ -4,6 +4,7 @@ import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.RequestException;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -20,6 +21,8 @@ final class InFlightLimiter {
   }
 
   private record QueueKey(int shard, Set<Integer> otherShards, boolean isUrgent) {}
+
+  private static final long REPLACEMENT_PERMIT_MILLIS = 1_000;
 
   private final int maxInFlightCount;
   private final LayoutCache layout;
@@ -43,9 +46,23 @@ final class InFlightLimiter {
             "%d submissions to shard %d are still unfinished at the timeout; the plan was not sent"
                 .formatted(maxInFlightCount, shard));
       }
-      return permits::release;
+      return route.otherShards().contains(Destination.NO_SHARD)
+          ? createExpiringPermit(permits)
+          : permits::release;
     } catch (InterruptedException _) {
       throw RequestSender.createInterruption();
     }
+  }
+
+  /**
+   * Replacements share a queue although they need different shards, so those that wait for a failed
+   * one must leave it. Their number is still bounded, by their timeout.
+   */
+  private static Permit createExpiringPermit(Semaphore permits) {
+    CompletableFuture<Boolean> end = new CompletableFuture<>();
+    var _ =
+        end.completeOnTimeout(true, REPLACEMENT_PERMIT_MILLIS, TimeUnit.MILLISECONDS)
+            .thenRun(permits::release);
+    return () -> end.complete(true);
   }
 }

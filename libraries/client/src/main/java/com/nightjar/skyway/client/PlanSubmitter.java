@@ -119,6 +119,7 @@ final class PlanSubmitter implements AutoCloseable {
   private List<Plan> selectBatch(List<Plan> flights) {
     Set<String> references = new HashSet<>();
     long byteCount = 0;
+    long cellCount = 0;
     for (Plan flight : flights) {
       try {
         PlanId _ = caller.computePlanId(flight);
@@ -126,7 +127,9 @@ final class PlanSubmitter implements AutoCloseable {
         break;
       }
       byteCount += formatBatch(List.of(flight)).length;
+      cellCount += FlightBatchAnswer.countCells(flight);
       if (byteCount > PlanValidator.MAX_REQUEST_BYTES
+          || cellCount > FlightBatchAnswer.MAX_CELL_COUNT
           || references.size() == FlightBatchAnswer.MAX_FLIGHT_COUNT
           || !references.add(flight.reference())) {
         break;

@@ -5,8 +5,6 @@ import com.nightjar.skyway.api.FlightAnswer;
 import com.nightjar.skyway.api.FlightBatchAnswer;
 import com.nightjar.skyway.api.JsonInput;
 import com.nightjar.skyway.api.PlanReader;
-import com.nightjar.skyway.model.Amendment;
-import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.RequestException;
@@ -29,8 +27,6 @@ import org.jspecify.annotations.Nullable;
  * would be, so it books once however the flights are resent or regrouped.
  */
 public final class FlightBatch {
-  /** It bounds the memory and the answer, since a few coordinates can give many cells. */
-  private static final int MAX_CELL_COUNT = 200_000;
 
   private static final int RESPONSE_BYTES_PER_CELL = 18;
   private static final List<String> FIELDS = List.of("flights");
@@ -109,17 +105,11 @@ public final class FlightBatch {
           "flights[%d] repeats the reference \"%s\", expected one for each flight",
           conversions.size() - 1, plan.reference());
     }
-    cellCount += CandidateIds.countListedCells(plan);
-    for (Constraint constraint : plan.constraints()) {
-      cellCount += constraint instanceof Constraint.CellConstraint area ? area.cells().size() : 0;
-    }
-    if (plan.options().amendment() instanceof Amendment amendment) {
-      cellCount += amendment.passedRoute().stream().mapToLong(leg -> leg.cells().size()).sum();
-    }
-    if (cellCount > MAX_CELL_COUNT) {
+    cellCount += FlightBatchAnswer.countCells(plan);
+    if (cellCount > FlightBatchAnswer.MAX_CELL_COUNT) {
       throw RequestException.createLimitExceeded(
           "the first %d flights list more than the limit of %d cells; send smaller batches",
-          conversions.size(), MAX_CELL_COUNT);
+          conversions.size(), FlightBatchAnswer.MAX_CELL_COUNT);
     }
     context.reserveResponse(cellCount * RESPONSE_BYTES_PER_CELL);
   }

@@ -123,7 +123,7 @@ Each cell comes from the linked file, and a script has checked that every named 
 | **K entries** | | | | |
 | K1 | [salvage-trusts-garbage-in-log](bug-salvage-trusts-garbage-in-log.md) | partly fixed; the rest has no fix | `test_salvage_notices_a_disk_that_has_dropped_its_last_writes` | one load for each written block |
 | K2 | [forced-recoveries-share-an-epoch](bug-forced-recoveries-share-an-epoch.md) | partly fixed; no fix exists once 0.4.0 has run | `ForcedRecoveryGuardTest` | such a disk waits for a majority's answers |
-| K3 | [founder-crash-hides-loss](bug-founder-crash-hides-loss.md), [restore-with-slow-clock](bug-restore-with-slow-clock.md) | fixed | `RestoredStartTest` | about 1 s at a first start; not measured |
+| K3 | [founder-crash-hides-loss](bug-founder-crash-hides-loss.md), [restore-with-slow-clock](bug-restore-with-slow-clock.md) | partly fixed; open if the founder fails at once and for good | `RestoredStartTest` | about 1 s at a first start; not measured |
 | K4 | [backup-without-start-position](bug-backup-without-start-position.md) | fixed | `SalvageBackupTest.extendsLossToFirstPlanIfNoNodeHasStartPosition` | one more pass, only without the file |
 | K5 | [replayed-feed-omits-archived-withdrawal](bug-replayed-feed-omits-archived-withdrawal.md) | fixed | `test_resumed_feeds_equal_the_model_across_an_archive_a_layout_change_and_a_shard_outage` | more copies of a withdrawal |
 | K6 | [emergency-prolongs-exit](bug-emergency-prolongs-exit.md) | fixed | `AirborneFlightTest.exitCannotBeProlonged` | an emergency must repeat its exit |

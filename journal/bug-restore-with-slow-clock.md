@@ -1,7 +1,7 @@
 # A restore with a slow clock hides a loss
 
 Reports: known 14, later forced 1, later forced 2, later forced 3
-Status: fixed
+Status: partly fixed
 
 The project's earlier reviews recorded this.
 A lost plan's session gets no `history_lost` if it is later than the clock of the machine that ran `restore`.
@@ -39,5 +39,7 @@ so this one had no position until its next poll. With one shard, nothing marked 
 An independent tester (a model) made 98 staggered first starts, 31 of them with a kill. The lost session never got 200. The new answer occurred in 11 of the 67 without a kill, for at most 0.4 s.
 
 **A bootstrap without some member.** Found by reading: only the founder then had the position, and if it crashed at once, the others accepted a lost session after 20 s of polls. A majority of restored members that know of no start
-now confirms a time too, so each has the position before the bootstrap. A node that still votes without it stores its first launch, and answers `unavailable` for earlier sessions until it learns the position. `RestoredStartTest` covers both; no real cluster ran the case.
-If both the confirmation and the founder's disk are missing, a backup or a node that a layout change adds has only the restore's own range.
+now confirms a time too, so each has the position before the bootstrap. A node that still votes without it stores its first launch, and answers `unavailable` for earlier sessions until it learns the position. `RestoredStartTest` failed without either; no real cluster ran the case.
+
+**Still open.** If the bootstrap precedes that confirmation, and the founder never returns, a backup or a node that a layout change adds has only the restore's own range.
+The stored launch cannot replace the position: plans may lie below it, and a salvage takes a plan in a lost range for a fork. The position of the first plan could, but reading it was not built. `RestoredStartTest` expects the bug.

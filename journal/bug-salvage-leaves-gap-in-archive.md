@@ -8,4 +8,4 @@ An independent tester (a model) saw `inquiry` refuse an archive directory, for a
 
 **Fix.** `BackupChain` accepts a gap below a microsecond if the counts show that it has only kept plans, which it reads from the next file. An edit that extends nothing would have been a new rule, which 0.4.0 ignores.
 
-**Tests.** `BackupChainTest` and `SalvageBackupTest.continuesWithoutArchiveOnceItIsStatedLost`.
+**Tests.** `BackupChainTest` and `SalvageBackupTest.continuesWithoutArchiveOnceItIsStatedLost` failed without the fix.

@@ -69,6 +69,13 @@ final class RestoredStartTest {
     }
   }
 
+  /** Expects the known issue restore-with-slow-clock. */
+  @Test
+  void passesOnShortRangeWhileTheFounderStaysDown(@TempDir Path directory) throws IOException {
+    assertThat(joinGroup(directory, false).getLineage(() -> true).lostRanges())
+        .noneMatch(range -> range.containsPosition(LOST_SESSION));
+  }
+
   @Test
   void defersSessionAfterRestartWhileNoPeerAnswers(@TempDir Path directory) throws IOException {
     RestoredStart start = joinGroup(directory, true);

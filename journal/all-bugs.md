@@ -9,9 +9,9 @@ Each cell comes from the linked file, and a script has checked that every named 
 | | fixed | partly fixed | open | no fix possible | not reproduced | all |
 |---|---|---|---|---|---|---|
 | Reports on 0.4.0 | 100 | 4 | 0 | 0 | 0 | 104 |
-| K entries | 20 | 28 | 11 | 7 | 8 | 74 |
-| Later finds | 94 | 6 | 2 | 1 | 0 | 103 |
-| **All rows** | **214** | **38** | **13** | **8** | **8** | **281** |
+| K entries | 19 | 30 | 11 | 7 | 7 | 74 |
+| Later finds | 103 | 7 | 7 | 1 | 0 | 118 |
+| **All rows** | **222** | **41** | **18** | **8** | **7** | **296** |
 
 | entry | journal file | status | test | cost of the fix |
 |---|---|---|---|---|
@@ -123,7 +123,7 @@ Each cell comes from the linked file, and a script has checked that every named 
 | **K entries** | | | | |
 | K1 | [salvage-trusts-garbage-in-log](bug-salvage-trusts-garbage-in-log.md) | partly fixed; the rest has no fix | `test_salvage_notices_a_disk_that_has_dropped_its_last_writes` | one load for each written block |
 | K2 | [forced-recoveries-share-an-epoch](bug-forced-recoveries-share-an-epoch.md) | partly fixed; no fix exists once 0.4.0 has run | `ForcedRecoveryGuardTest` | such a disk waits for a majority's answers |
-| K3 | [founder-crash-hides-loss](bug-founder-crash-hides-loss.md), [restore-with-slow-clock](bug-restore-with-slow-clock.md) | partly fixed; open if the founder fails at once and for good | `RestoredStartTest` | about 1 s at a first start; not measured |
+| K3 | [founder-crash-hides-loss](bug-founder-crash-hides-loss.md), [restore-with-slow-clock](bug-restore-with-slow-clock.md) | partly fixed; open if the founder fails at once and for good | `RestoredStartTest.passesOnShortRangeWhileTheFounderStaysDown` | about 1 s at a first start; not measured |
 | K4 | [backup-without-start-position](bug-backup-without-start-position.md) | fixed | `SalvageBackupTest.extendsLossToFirstPlanIfNoNodeHasStartPosition` | one more pass, only without the file |
 | K5 | [replayed-feed-omits-archived-withdrawal](bug-replayed-feed-omits-archived-withdrawal.md) | fixed | `test_resumed_feeds_equal_the_model_across_an_archive_a_layout_change_and_a_shard_outage` | more copies of a withdrawal |
 | K6 | [emergency-prolongs-exit](bug-emergency-prolongs-exit.md) | fixed | `AirborneFlightTest.exitCannotBeProlonged` | an emergency must repeat its exit |
@@ -131,7 +131,7 @@ Each cell comes from the linked file, and a script has checked that every named 
 | K8 | [emergency-omits-unread-closures](bug-emergency-omits-unread-closures.md) | partly fixed; the rest has no fix | `GrpcApiTest.separatesUnreadClosuresFromNone` | none stated |
 | K9 | [paused-closure-closes-reopened-area](bug-paused-closure-closes-reopened-area.md), [slow-closure-closes-reopened-area](bug-slow-closure-closes-reopened-area.md) | partly fixed; the resend within 2 s has no fix | `ClosureFilingTest.reopeningListsAFreezeThatArrivesAtTheEndOfTheLongestLease` | a reopening waits until the closure is 5 s old |
 | K10 | [early-closure-names-cancelled-flight](bug-early-closure-names-cancelled-flight.md) | fixed | `PartialReadScheduleTest.omitsCancelledAmendmentFromUnorderedAreaWhileItsShardIsDown` | one more decoding in an area's listing |
-| K11 | [data-of-0-2-0-needs-upgrade-steps](bug-data-of-0-2-0-needs-upgrade-steps.md) | partly fixed; the rest has no fix | `test_upgrades.py` | one lookup for a loud flight |
+| K11 | [data-of-0-2-0-needs-upgrade-steps](bug-data-of-0-2-0-needs-upgrade-steps.md) | partly fixed; an archived plan has no fix, and a successor can book twice | `test_upgrades.py` | one lookup for a loud flight |
 | K12 | [import-ignores-unknown-attribute](bug-import-ignores-unknown-attribute.md) | partly fixed; the rest has no fix | `AttributeCheckTest.ignoresHoldInUnknownLanguage` | none stated |
 | K13 | [local-read-needs-home-of-core](bug-local-read-needs-home-of-core.md) | partly fixed | `test_local_read_of_an_excluded_plan_does_not_need_the_shard_that_excluded_it` | one lookup in every partition |
 | K14 | [silent-peers-count-as-corruption](bug-silent-peers-count-as-corruption.md) | fixed | `PeerPlanFetcherTest` | none stated |
@@ -148,10 +148,10 @@ Each cell comes from the linked file, and a script has checked that every named 
 | K25 | [overloaded-shard-collapses](bug-overloaded-shard-collapses.md) | partly fixed | `OverloadedShardTest.leavesOutcomesUnknownAfterSuddenFiftyfoldLossOfCpuTime` | a 429 can take 1 s instead of 10 ms |
 | K26 | [retries-keep-requests-in-sockets](bug-retries-keep-requests-in-sockets.md) | partly fixed | `SaturatedApiTest.leavesRequestsInSocketsIfRefusedRequestsReturn` | a surge decides 10 to 30% fewer plans, and half as many in the model |
 | K27 | [starved-nodes-refuse](bug-starved-nodes-refuse.md) | not reproduced | none | no fix |
-| K28 | [starved-nodes-refuse](bug-starved-nodes-refuse.md), [five-silent-regions-delay-the-rest](bug-five-silent-regions-delay-the-rest.md) | partly fixed | `StarvationTest` | none in three pairs of runs; one earlier pair was worse |
+| K28 | [starved-nodes-refuse](bug-starved-nodes-refuse.md), [five-silent-regions-delay-the-rest](bug-five-silent-regions-delay-the-rest.md) | partly fixed | `OverloadedShardTest.answers503AtSlowestNodeWhileAllLackCpuTime` | none in three pairs of runs; one earlier pair was worse |
 | K29 | [shard-outage-stops-healthy-shards](bug-shard-outage-stops-healthy-shards.md) | open | `test_healthy_shard_decides_when_the_other_fails_in_the_second_after_a_handover` | no fix |
 | K30 | [unused-disk-needs-attestation](bug-unused-disk-needs-attestation.md) | partly fixed | `UnusedDiskTest.waitsIfWitnessHasAnsweredEarlierIncarnation` | four bytes in a frame |
-| K31 | [rejoin-over-full-links](bug-rejoin-over-full-links.md) | partly fixed | `NarrowLinkTest.catchesUpWithSpareCapacityAndBoundedShareOfTheRest` | a simulated rejoin takes 19 s instead of 14 |
+| K31 | [rejoin-over-full-links](bug-rejoin-over-full-links.md) | partly fixed | `BulkPacerTest.fillsQueueOfLinkWithLittleSpareCapacity` | a simulated rejoin takes 19 s instead of 14 |
 | K32 | [bandwidth-drop-stops-verdicts](bug-bandwidth-drop-stops-verdicts.md) | partly fixed | `NarrowLinkTest.lagsBeyondTheLimitWhenCapacityFallsToOneFifth` | none stated; no gain shown on real nodes |
 | K33 | [recovering-node-api](bug-recovering-node-api.md) | fixed | `RejoinMonitorTest` | beside silent peers, ports open after 20 s instead of 5 |
 | K34 | [client-overloads-configured-node](bug-client-overloads-configured-node.md) | fixed | `ClientOutcomeTest` | up to 5 s after a failed probe |
@@ -160,7 +160,7 @@ Each cell comes from the linked file, and a script has checked that every named 
 | K37 | [pending-plans-refuse-independent-ones](bug-pending-plans-refuse-independent-ones.md), [block-repair](block-repair.md) | partly fixed; a feed and a repair still wait | `LimitScheduleTest.decidesIndependentPlanBesideManySmallPendingOnes` | dry runs at the limit, and up to 96 MiB more |
 | K38 | [memory-limits-refuse-early](bug-memory-limits-refuse-early.md) | open | `ChangeBudgetTest.refusesChangeOfSameCellsAfterSupersededOnes` | no fix |
 | K39 | [finalization-withholds-refusal](bug-finalization-withholds-refusal.md) | fixed | `WriteAttemptTest.withholdsOnlyRefusalThatConcurrentFinalizationCanReverse` | none stated |
-| K40 | [partitions-replace-balanced-map](bug-partitions-replace-balanced-map.md) | partly fixed | `test_new_partitions_without_sampled_traffic_do_not_replace_a_balanced_map` | none stated |
+| K40 | [partitions-replace-balanced-map](bug-partitions-replace-balanced-map.md) | partly fixed | `test_new_shard_map_has_the_traffic_of_a_stopped_node` | none stated |
 | K41 | [speed-results](speed-results.md) | open; the targets are missed | none | no fix |
 | K42 | [separate-machines](separate-machines.md) | open; at most 384 machines ran | none | no fix |
 | K43 | [sigterm-cuts-slow-requests](bug-sigterm-cuts-slow-requests.md) | open | none | no fix |
@@ -172,7 +172,7 @@ Each cell comes from the linked file, and a script has checked that every named 
 | K49 | [unreproduced-reports](bug-unreproduced-reports.md) | not reproduced | none | no fix |
 | K50 | [unreproduced-reports](bug-unreproduced-reports.md) | not reproduced | none | no fix |
 | K51 | [unreproduced-reports](bug-unreproduced-reports.md) | not reproduced | none | no fix |
-| K52 | [unreproduced-reports](bug-unreproduced-reports.md) | not reproduced | none | four of the eight seeds are traced to fixed causes |
+| K52 | [unreproduced-reports](bug-unreproduced-reports.md) | partly fixed; four of the eight seeds are traced to fixed causes | `PositionLeadScheduleTest` | none stated |
 | K53 | [unreproduced-reports](bug-unreproduced-reports.md) | not reproduced | none | no fix |
 | K54 | [move-leaves-outcomes-unknown](bug-move-leaves-outcomes-unknown.md) | open | none | no fix |
 | K55 | [returning-node-misses-suspension](bug-returning-node-misses-suspension.md) | partly fixed; the check still permits 403 for 12 s | `test_node_learns_a_provisional_suspension_when_it_returns` | the first plans after a return wait for one query |
@@ -203,7 +203,7 @@ Each cell comes from the linked file, and a script has checked that every named 
 | a lead: a plain resend after a salvage | [delayed-flight-books-twice-after-salvage](bug-delayed-flight-books-twice-after-salvage.md) | fixed | `test_resend_of_a_lost_delayed_flight_books_nothing_beside_its_kept_amendment` | 120 hashes for such a resend |
 | a lead: an archive's stubs | [maintenance-leads](bug-maintenance-leads.md) | fixed | `RepeatedArchiveTest.nodesFreeTheSpaceOfEachFileBeforeTheNextStarts` | at most 5 million plans in a file |
 | a lead: logs after a rollback | [maintenance-leads](bug-maintenance-leads.md) | no fix possible | none | no fix |
-| fixes 1 | [earlier-process-helps-empty-disk](bug-earlier-process-helps-empty-disk.md) | fixed | `MachineTest` | four more waits in even groups |
+| fixes 1 | [earlier-process-helps-empty-disk](bug-earlier-process-helps-empty-disk.md) | partly fixed; see v8 core 1 and 2 | `MachineTest` | four more waits in even groups |
 | the salvage sweeps | [salvage-sources](salvage-sources.md) | fixed | `MaintenanceChainTest`, `RandomSalvageTest` | none stated |
 | v5 airspace 1 | [zone-matching-regressions](bug-zone-matching-regressions.md) | fixed | `ZoneIdentityClusterTest.renumberedRowsCountAsMissing` | more comparisons of changed zones |
 | v5 airspace 2 | [zone-matching-regressions](bug-zone-matching-regressions.md) | fixed | none | more comparisons of changed zones |
@@ -224,7 +224,7 @@ Each cell comes from the linked file, and a script has checked that every named 
 | v5 operations 1 | [large-http2-answer-stalls](bug-large-http2-answer-stalls.md) | fixed | `test_large_responses.py` | one test of an empty set for each batch |
 | v5 operations 2 | [long-configuration-disables-commands](bug-long-configuration-disables-commands.md) | fixed | `test_configuration_history.py` | one refused request at a node of 0.4.0 |
 | v5 operations 3 | [suspension-applies-after-resume](bug-suspension-applies-after-resume.md) | fixed | `test_resume_succeeds_only_if_no_earlier_suspension_can_apply` | `resume` can wait 5 s longer |
-| v5 operations 4 | [missed-layout-change-fills-disk](bug-missed-layout-change-fills-disk.md) | partly fixed | `test_node_that_missed_a_change_frees_its_disk_once_a_majority_has_the_plans` | none stated |
+| v5 operations 4 | [missed-layout-change-fills-disk](bug-missed-layout-change-fills-disk.md) | partly fixed | `test_node_that_missed_a_change_copies_only_with_enough_space_while_another_shard_is_down` | none stated |
 | v5 operations 5 | [commands-erase-directory-edits](bug-commands-erase-directory-edits.md) | fixed | `test_layout_maintenance.py` | a command waits for another's edit |
 | v5 operations 6 | [overlapping-backup-runs](bug-overlapping-backup-runs.md) | fixed | `test_backup_script_waits_for_a_run_that_has_the_directory` | none stated |
 | v5 operations 7 | [commands-erase-directory-edits](bug-commands-erase-directory-edits.md) | fixed | `test_layout_maintenance.py` | a command waits for another's edit |
@@ -263,9 +263,22 @@ Each cell comes from the linked file, and a script has checked that every named 
 | v6 tools 11 | [delayed-flight-books-twice-after-salvage](bug-delayed-flight-books-twice-after-salvage.md) | fixed | `test_resend_of_a_lost_delayed_flight_books_nothing_beside_its_kept_amendment` | more lookups in a zone with lost plans |
 | v7 clients 1 | [java-client-stalls-healthy-shards](bug-java-client-stalls-healthy-shards.md) | fixed | `ClientOutcomeTest.refusedCrossingPlansLeaveTheirHomeShardItsQueueAndNode` | more submissions in flight |
 | v7 clients 2 | [client-expands-parents-beyond-limit](bug-client-expands-parents-beyond-limit.md) | fixed | `LargePlanClusterTest.sendsAndReturnsPlansOfManySmallSetsWithinRequestLimit` | a large set is compacted twice |
+| v7 clients 3 | [retry-budget-delays-failover](bug-retry-budget-delays-failover.md) | open | none | no fix |
 | v7 clients 4 | [python-client-waits-for-silent-nodes](bug-python-client-waits-for-silent-nodes.md) | fixed | `test_five_silent_nodes_leave_time_for_the_sixth` | a silent node takes 5.8 s instead of 5 |
 | v7 core 1 | [shard-outage-stops-healthy-shards](bug-shard-outage-stops-healthy-shards.md) | open | none | no fix |
 | v7 core 2 | [damaged-store-blocks-restored-cluster](bug-damaged-store-blocks-restored-cluster.md) | fixed | `test_restored_cluster_starts_although_one_store_is_damaged` | a damaged store no longer proves an earlier run |
+| v7 core 3 | [short-descriptors-fill-disk](bug-short-descriptors-fill-disk.md) | fixed | `SetAsideBlocksTest.freesOnlyCopiedBlocksBeyondEndOfDescriptors` | about 25 reads for each checkpoint of such a copy |
+| v7 record 1 | [idle-node-answers-504-for-failed-shard](bug-idle-node-answers-504-for-failed-shard.md) | fixed | `ShardFailoverTest.refusesPlanForFailedShardThatNodeHasNotUsedRecently` | one round trip after 10 idle seconds |
+| v7 record 2 | [grpc-message-ends-with-space](bug-grpc-message-ends-with-space.md) | fixed | `GrpcErrorsTest` | none |
+| v8 core 1 | [attestation-exempts-new-machine](bug-attestation-exempts-new-machine.md) | open | `MachineTest.recoversOnNewMachineBesideVotersThatWereOnceAttested` | no fix |
+| v8 core 2 | [earlier-process-counts-as-intact-disk](bug-earlier-process-counts-as-intact-disk.md) | open | `MachineTest.losesEntryIfEarlierProcessMeetsStoppedMemberAndEmptyDisk` | no fix |
+| v8 core 3 | [returning-node-misses-suspension](bug-returning-node-misses-suspension.md) | fixed | `test_paused_node_admits_no_plan_of_an_operator_that_was_provisionally_suspended_meanwhile` | one connection to each other shard's node |
+| v8 users 1 | [revocation-misses-part-of-zone](bug-revocation-misses-part-of-zone.md) | fixed | `ZoneActivationClusterTest.revocationReachesAnActivationWithAnotherReference` | zones with one outline and name all lose the permit |
+| v8 users 2 | [revocation-misses-part-of-zone](bug-revocation-misses-part-of-zone.md) | fixed | `ZoneActivationClusterTest.revocationReachesAnActivationWithAnotherReference` | zones with one outline and name all lose the permit |
+| v8 users 3 | [repeated-cancellation-of-zone-fails](bug-repeated-cancellation-of-zone-fails.md) | fixed | `ZoneActivationClusterTest.cancellationByAnEarlierReferenceReopensNoActivation` | none stated |
+| v8 users 4 | [resumed-sync-drops-permits](bug-resumed-sync-drops-permits.md) | fixed | `ZoneActivationClusterTest.resumedSyncGivesTheNewActivationItsPermits` | none stated |
+| v8 users 5 | [client-batch-exceeds-cell-limit](bug-client-batch-exceeds-cell-limit.md) | fixed | `SubmissionLimitsTest.dividesBatchAtLimitOfCells` | none stated |
+| v8 users 6 | [java-client-stalls-healthy-shards](bug-java-client-stalls-healthy-shards.md) | fixed | `SubmissionLimitsTest.sendsAmendmentWhileEarlierOneWaitsForOtherShard` | more unfinished replacements |
 | a lead of v5 salvage | [backup-script-deletes-other-directories](bug-backup-script-deletes-other-directories.md) | fixed | `test_backup_script_starts_a_new_chain_and_still_keeps_four_weeks` | none stated |
 | three leads of v4 clients | [client-omits-or-refuses-known-facts](bug-client-omits-or-refuses-known-facts.md) | fixed | `ClientOutcomeTest` | one more request in two rare cases |
 | a lead of the review of the fixes | [closure-lookup-omits-version-after-catch-up](bug-closure-lookup-omits-version-after-catch-up.md) | fixed | `HealthyShardTest.lookupOfClosureAfterCatchUpHasVersionThatOtherReplicasHaveDecided` | none stated |
@@ -281,6 +294,8 @@ Each cell comes from the linked file, and a script has checked that every named 
 | the runs with 12 regions of 16 shards | [first-overload-opens-all-connections](bug-first-overload-opens-all-connections.md) | fixed | `ShardDirectoryTest` | a first failover takes up to 0.7 s longer |
 | the damage sweep | [identity-loses-its-checksum](bug-identity-loses-its-checksum.md) | fixed | `DataDirectoryTest.damagedNameOfChecksumDoesNotDisableItForLaterStarts` | none stated |
 | a lead of v7 clients | [interrupt-ends-node](bug-interrupt-ends-node.md) | fixed | `StepSchedulerTest.interruptOfItsThreadClosesNoFileOfStep` | none |
+| the table of times | [java-client-stalls-under-bbr](bug-java-client-stalls-under-bbr.md) | open | `ClientCongestionControlTest` | no fix |
+| the sweep of costly calls | [large-requests-delay-urgent-calls](bug-large-requests-delay-urgent-calls.md) | open | `test_urgent_calls_are_prompt_beside_very_large_caps` | no fix |
 | a review of the scrub | [log-without-its-prefix-counts-as-witness](bug-log-without-its-prefix-counts-as-witness.md) | fixed | `LostLogPrefixTest` | 46 bytes for each stream in a checkpoint |
 | a lead of v4 history | [lost-withdrawal-waits](bug-lost-withdrawal-waits.md) | fixed | `ProposalRetryTest.endsLostRequestOnceItsFilingDeadlineHasPassed` | none stated |
 | a failed CI run | [map-refresh-undoes-navigation](bug-map-refresh-undoes-navigation.md) | fixed | `ConsoleTest.closesAreaListsItsFlightsAndReopensIt` | none stated |

@@ -19,7 +19,7 @@ A read by id needs the content, so it gets 410, and 404 again means that the pla
 erased disks, a layout change, a restore and a reshard. The script that showed the 410 now gets the verdict.
 
 An independent tester (a model) of this fix found that such a resend showed a rival emergency's id in `replaced_by` and omitted `current`. It now takes the path of every other answer, and
-the chain of amendments reads stubs (`RemovedPlanTest.resendNamesCurrentAmendmentAndHidesRivalEmergency`). A node also took a missing `stubs` directory for an empty one.
+the chain of amendments reads stubs (`RemovedPlanTest.resendNamesCurrentAmendmentAndHidesOtherOperatorEmergency`). A node also took a missing `stubs` directory for an empty one.
 The file `stubs-used` now makes that damage (`StorePruningTest.missingStubsAreCorruption`); an older copy of that directory alone is still not noticed.
 
 Costs: 67 bytes of disk for each of a million generated flights, for good, and 74 in each full backup and catch-up. An archive frees its space after one more scan,

@@ -37,7 +37,7 @@ The systemd unit needs no change, by systemd's source: `PrivateDevices` binds th
 | the same, if one of them votes | Landed. That tester paused the earlier machine instead, with the same result; the model had lacked that step. |
 
 The next version took an absence from any one voter. A further independent tester (a model) let the absent node return while that voter was paused, and got a double booking after an attestation.
-Now every answering member must share the absence, and the restart record keeps a member's own view. `ResumptionTest.waitsIfItHadHeardMemberThatVoterStillFindsAbsent` failed before.
+Now every answering member must share the absence, and the restart record keeps a member's own view. The test, now `ResumptionTest.waitsOnlyBeforeVersion6IfItHadHeardMemberThatVoterStillFindsAbsent`, failed before.
 That also ended a wait which the tester saw after two crashes within a second (`resumesBesideVoterThatHasJustResumed`).
 The tester noted too that an old disk loses the count of resumptions, so the reported incarnation can repeat. Future stamps now take their residue from the incarnation itself, modulo 32 µs instead of 8.
 

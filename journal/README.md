@@ -86,6 +86,7 @@ The two `recovery-model-*.patch` files are separate changes to the C++ model of 
 | | [quorum-floor](quorum-floor.md) | What keeps position clocks together, and a majority with a slow disk deciding? |
 | | [block-repair](block-repair.md) | How is a damaged block found, and replaced by a peer's? |
 | | [damage-sweep](damage-sweep.md) | Does a node return unaided after any damage to any file? |
+| | [long-history-run](long-history-run.md) | Do a restart's memory and the disk keep their sizes with many days of plans? |
 | | [online-addresses](online-addresses.md) | How do addresses, the CA and suspensions change without a stop, and how are stores adopted? |
 | | [cross-shard-plans](cross-shard-plans.md) | How does a plan span shards without locks? |
 | | [shard-failover](shard-failover.md) | How does a request get past a shard's failed nodes? |

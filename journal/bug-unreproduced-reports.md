@@ -17,6 +17,12 @@ The project's earlier measurements and reviews recorded these. They have no test
 
 The journal and the history record no attempt to reproduce the other K entries during the work on 0.5.0.
 
+Attempts for K15 and K51, on eight shared cores at a load average near 300, showed neither:
+
+- 17 first starts of three nodes behind proxies, 6 of them with TLS, served within 23 to 84 s. That is too few to exclude a hang that was seen once, and the slowest came near the report's 120 s without any fault.
+- Their 51 nodes exited within 7 s of a SIGTERM, and none logged a `NoSuchElementException`. Commit 4640733a had fixed that one, with `PeerTransportTest.ignoresConnectionThatClosesWhileItMovesBetweenThreads`.
+- 288 reads of `/metrics` on an overloaded node all had their value, within 1.2 s. 102 reads in those clusters got 200.
+
 One part of known 16 is [fixed](bug-added-node-opens-api-early.md). The other was an error of `lab/promise-check`, which expected a clearance until the end of a flight's last slot. It now uses the flight's exact end, as the nodes do.
 [The solver's exception](bug-solver-null-pointer.md) has its own file.
 

@@ -1,7 +1,7 @@
 # A replaced node's earlier process helped an empty disk to recover
 
 Reports: fixes 1
-Status: fixed
+Status: fixed, except after [an attestation](bug-attestation-exempts-new-machine.md) or [beside stopped nodes](bug-earlier-process-counts-as-intact-disk.md)
 
 An independent tester (a model) of this release's fixes found this by reading 0adb4060, and showed it on six real nodes, A to F.
 

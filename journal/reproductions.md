@@ -117,3 +117,8 @@ methods and the client's new module path, and now has them. Its three upgrade li
 | answers and access | 17 of 18 pass, and the checks of the Python client and of large HTTP/2 answers. `resent_batch_is_reported_as_not_saved` has no result, because no token expires during its resend any more; `test_client_faults.py` has that case |
 
 Nineteen of them first had no result, because three concurrent runs shared their ports and overloaded the machine. They passed when they ran alone. No control was run.
+
+## The scripts of 0.2.0's reports, at 6fb3f38c
+
+207 scripts ran three at a time on eight shared cores, without the four of twelve regions. 189 passed. Of the other 18, 17 are in the lists of [adapted](#adapted) and [outdated](#outdated) ones above; the adapted copies are gone, so they did not run.
+`lookup_of_reused_reference_stalls_node` gave no result, because 1.3% of its 500,000 plans got 429 on those cores. Only exit codes were read, and no control was run.

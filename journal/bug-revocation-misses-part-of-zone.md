@@ -21,7 +21,7 @@ Giving a numbered part no permits was rejected, because the zone would lose them
 **A race beside it,** found by reading that path. A sync confirmed a new part's permits only by renaming its siblings. Without a renaming, as always before the finalization, a revocation after the sync's read was undone in the new part.
 The sync now adds the new part, then renews each sibling, and then grants. So a revocation either excludes a renewal, or lists the new part. It costs one plan for each unchanged sibling.
 
-**Retest.** Another tester (v8 users 1 and 2) left a zone under two references: an ended part keeps its old one, and a defective run can drop a qualifier from one part. The command now ignores qualifiers too, and for an ended part the whole name.
+**Retest.** Another tester (v8 users 1 and 2) left a zone under two references: an ended part keeps its old one, and a defective run can drop a qualifier from one part. The command now ignores qualifiers too, and for an ended part either the whole name or a change to an overlapping outline (v8 users 8).
 Zones with an equal outline and such a name all lose the permit. The test is `revocationReachesAnActivationWithAnotherReference`.
 
 The tests are `revocationReachesNumberedActivationsAndNoNamesake`, `revocationDuringASyncReachesTheNewActivation` at each plan and both versions, and `ZoneSweepTest`.

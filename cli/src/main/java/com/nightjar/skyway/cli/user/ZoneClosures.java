@@ -7,6 +7,7 @@ import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Closures;
 import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanParts;
 import com.nightjar.skyway.model.References;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +33,7 @@ final class ZoneClosures {
   /**
    * Returns the unreplaced parts of the zone of {@code closure}. They share an outline, but can
    * differ in their qualifiers and order numbers. A part that has ended also keeps its zone's
-   * earlier name.
+   * earlier name or outline.
    */
   static List<ListedPlan> listParts(SkywayClient client, Plan closure) {
     String owner = closure.operator();
@@ -49,16 +51,23 @@ final class ZoneClosures {
         parts.stream()
             .map(part -> Objects.requireNonNull(getPlan(part).findEnclosingWindow()))
             .allMatch(window -> window.getEndSeconds() <= nowSeconds);
+    Predicate<ListedPlan> isOfZone =
+        listed -> {
+          boolean hasName =
+              getComparedName(References.removePartNumber(listed.reference())).equals(name);
+          return Collections.disjoint(outlines, listOutlines(getPlan(listed)))
+              ? hasEnded && hasName && overlapsOutline(getPlan(listed), outlines)
+              : hasEnded || hasName;
+        };
     (hasEnded ? Stream.of(sourcePrefix) : Stream.of(name, sourcePrefix + "#"))
         .flatMap(prefix ->
             readListing(after -> client.listUnreplacedPlans(owner, prefix, after)).stream())
-        .filter(listed -> !Collections.disjoint(outlines, listOutlines(getPlan(listed))))
+        .filter(isOfZone)
         .map(listed -> References.removePartNumber(listed.reference()))
-        .filter(
-            other -> !other.equals(reference) && (hasEnded || getComparedName(other).equals(name)))
+        .filter(other -> !other.equals(reference))
         .distinct()
         .flatMap(other -> PlanSelector.findClosures(client, owner, other).stream())
-        .filter(listed -> !Collections.disjoint(outlines, listOutlines(getPlan(listed))))
+        .filter(isOfZone)
         .forEach(parts::add);
     return parts;
   }
@@ -80,6 +89,11 @@ final class ZoneClosures {
     return replaced.stream()
         .filter(listed -> lastPosition.equals(listed.replacedPosition()))
         .toList();
+  }
+
+  private static boolean overlapsOutline(Plan plan, Set<Outline> outlines) {
+    CellSet cells = PlanParts.listCells(plan);
+    return outlines.stream().anyMatch(outline -> outline.cells().overlapsCells(cells));
   }
 
   private static String getComparedName(String reference) {

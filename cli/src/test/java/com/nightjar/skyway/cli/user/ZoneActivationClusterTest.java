@@ -173,6 +173,19 @@ class ZoneActivationClusterTest extends AbstractZoneClusterTest {
         .isEqualTo(new Permits(List.of(), true));
   }
 
+  @Test
+  void revocationByAnEndedActivationReachesTheEnlargedZone() throws IOException {
+    submitEndedClosure("R-12 (1/2)", PERMITS, -300);
+    source.syncZones(parseFile("R-12:west:0:2 R-12:east:4:5"));
+    source.changePermits(0, _ -> PERMITS);
+    source.changePermits(4, _ -> PERMITS);
+
+    assertThat(runAsSource("permit", "--reference=zones/ch/R-12", "--revoke=acme").exitCode())
+        .isZero();
+
+    assertThat(readState()).isEqualTo("BB..P...");
+  }
+
   /** The first run ends before its plan with {@code planIndex}. Then bolt gets one permit. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2})

@@ -85,3 +85,45 @@ An independent tester (a model) read the tests and checkers that lost lines. The
 | test_restarts.py | `crash` loses its xfail. `refused` becomes `killed` (must pass) and `terminated` (xfail). `full-stop` (xfail) now waits 10 s. New `short-stop` | stricter, with one gap | `short-stop` turns a failure into `SetupError` if the start took over 8 s, which is still red. No case here has a refused connection |
 | ApiEventLoopsTest | The meter's test uses a fake clock; its handler is no longer added by hand | equal or stricter | It has an exact value, but needs 30 samples (60 ms) to return to 0, where one sufficed (**weaker**, follows the new estimator). gRPC is added |
 | `test_node_returns_after_damage_to_any_file` | The [sweep's](damage-sweep.md) sample replaced it | **was weaker** | It had lost four cases, resent a third of the plans, allowed extra plans, and passed without a file or without noticing the damage. All of that is back or asserted |
+
+## From 6fb3f38c to dd6251b6
+
+An independent reviewer (a model) read every test, checker and harness that lost lines, and ran one simulator schedule. No safety check or seed was changed.
+
+| file | change | verdict |
+|---|---|---|
+| `SaturatedApiTest`, against 0.4.0 | It has that release's duration and rates again. The passing test of 80% throughput with retries is an expected failure, with a floor of 45%. | **Weaker**, because the product is: see [the trade-off](bug-retries-keep-requests-in-sockets.md). Stricter in latency: 300 ms instead of 400 without retries, and bounds for urgent requests. |
+| `SaturatedApiTest`, against 6fb3f38c | Surges of 10 s are back, and the model reports at most 100 ms again. | Stricter, but **weaker** for 8 s with retries after 1 s: the 600 ms in the sockets and the share of 40% are no longer required. The bound of 30 s for a long surge limits little. |
+| `BareMajorityTest` | At the end of a partition, the stalled member's ballot may change. | **Weaker**, [justified](machine-marker.md#a-test-that-depended-on-its-seed). A surrogate must follow a catch-up, the member must lead again, and the other six ballots must stay. That ballot is not compared even in runs without a catch-up. |
+| `ShardFailoverTest` | The request in flight follows a use of its shard. | As strict for that case, and [right](bug-idle-node-answers-504-for-failed-shard.md). **Narrower:** the new test waits 12 s after the crash, so none has the old schedule. That gave 503 after 920 ms, within the old limit. |
+| `ClientOutcomeTest` | The test of retry budgets has a stopped clock, and counts the requests. | Stricter: a shared budget cannot pass. It builds its destinations by hand, and refuses with 429 instead of 503. |
+| `AbstractFlightClusterTest`, `OperatorClients` | An attempt has 20 s instead of 5, in nine classes. | **Weaker**, justified. The tests' proxy forwards with one attempt, and a reopening now [waits up to 5 s](bug-slow-closure-closes-reopened-area.md). No assertion changed, but these clients no longer have the default timeout. |
+| `ProgressChecker`, `RecoveryExemptions` | An even group at version 6 gets the operator's statement if its waiting nodes lack a machine marker. | **Weaker**, as [the product](machine-marker.md) is. It reads the node's own marker, so it would also exempt a node that had failed to store one. `MachineTest` covers that case. |
+| `Simulator` | In one seed of five, a reboot replaces the machine. | Stricter for safety, with the same random draws. |
+| `RandomFaultTest`, `ReplacementSchedule` | Replacements of stopped processes get that statement. The expected loss in a group of six is gone. | Stricter: five group sizes must be safe beside voting processes, and odd ones must recover without a statement. Version 5 is added. |
+| `ClockTest`, `PauseTest`, `RecoveryTest`, `SuspensionTest`, `WitnessTest` | They run at both cluster versions. | Stricter. |
+| `SimulatedDisk`, `ScriptedMember` | An empty log starts at 1, and a scripted member has a marker. | As strict. |
+| the damage sample, `damage_sweep.py`, `test_store_repair.py` | Eleven named cases replace eight drawn ones. | Stricter: it requires the file, the detection and the exact count, and resends every plan. Seven old cases remain; the eighth deleted the optional `first-log`. |
+| `test_second_history.py` | The expected failure became two passing orders of starts. | Stricter in its assertions. **Narrower:** the three nodes no longer start at once. |
+| `test_upgrades.py` | Without the upgrade step, a resend must get a 400 that names the first plan. | Stricter than the expected failure, which asked for that plan's id. |
+| `test_salvage.py` | Two expected failures pass, and remain for data of 0.4.0. More paths are resent. | Stricter. |
+| `ClosureFilingTest`, `RepeatedClosureClusterTest` | An expected failure passes, and a reopening follows a lease of 5 s. | Stricter. |
+| `ZoneActivationClusterTest`, `ZoneIdentityClusterTest` | Three expected failures pass. The revocation meets each step of a sync, at both versions. | Stricter. |
+| `ShardDirectoryTest` | The expected failure is now a bound on the contacts. | Stricter. |
+| `RestoredStartTest` | A session is accepted after the polls only if no position was expected. | Stricter: the old case must now be deferred. |
+| `DataDirectoryTest`, `ZoneImporterTest`, `ClusterModel`, all others | signatures, fixtures and added tests | As strict. |
+
+These had had no second reader since 0bcf13ce:
+
+| file | change | verdict |
+|---|---|---|
+| `SimulatedService` | It selects a handoff node. | As strict: `QueuedReplicaService` makes the same call. |
+| `Disaster`, `ListedHistory` | adoption, lineages and stubs | Stricter. Adopted stores must agree with the serial rule. |
+| `RandomSalvageTest` | It adopts, salvages twice more, and adds late disks. | Stricter, with the same random draws. Nothing requires that any seed reaches the adoption. |
+| each `pom.xml` in `lab` | the version | As strict. |
+
+No passing test of 6fb3f38c became an expected failure. Three new expected failures show less than their bugs, and the others assert the faulty behaviour:
+
+- `test_urgent_calls_are_prompt_beside_very_large_caps` may pass or fail, and a busy machine misses its 300 ms anyway. It also takes a node's exit or a 500 for the known bug.
+- `ClientCongestionControlTest` shows that the client keeps the host's algorithm, and no stall. On a host with Reno it would also pass after a fix.
+- `test_node_that_missed_a_change_copies_only_with_enough_space_while_another_shard_is_down` asserts a log line. If the copy takes over 120 s in three attempts, it passes, which fails CI.

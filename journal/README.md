@@ -2,7 +2,7 @@
 
 One file for each design decision: the problem, the options with their numbers, and what failed. The figures are those of the
 time; the [manual](../README.md#documentation) describes today's product. Each `bug-NAME.md` records a bug: its finder, cause, fix, test and cost.
-Its `Reports` line names each report by its tester's area and number; `known` and `K` mark one from this journal, `v4` one of the reports on release 0.4.0, and `v5` to `v7` later ones. `grep -L 'Status: fixed' bug-*` lists the open ones.
+Its `Reports` line names each report by its tester's area and number; `known` and `K` mark one from this journal, `v4` one of the reports on release 0.4.0, and `v5` to `v8` later ones. `grep -L 'Status: fixed' bug-*` lists the open ones.
 A bug file names the code and tests of its time; its scripts are in `lab/known-bugs` at commit 9e396532. [remainders](remainders.md) says what became of each case that a fix left open.
 [manual-contradictions](manual-contradictions.md) settles those of the manual of 0.4.0. [targets](targets.md) puts each target of release 0.4.0 beside its measured figure.
 The two `recovery-model-*.patch` files are separate changes to the C++ model of one stream, which is outside the tree. Apply one with `patch -p1`, and run its `run.sh`.

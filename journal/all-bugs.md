@@ -10,8 +10,8 @@ Each cell comes from the linked file, and a script has checked that every named 
 |---|---|---|---|---|---|---|
 | Reports on 0.4.0 | 100 | 4 | 0 | 0 | 0 | 104 |
 | K entries | 19 | 30 | 11 | 7 | 7 | 74 |
-| Later finds | 103 | 7 | 7 | 1 | 0 | 118 |
-| **All rows** | **222** | **41** | **18** | **8** | **7** | **296** |
+| Later finds | 104 | 7 | 8 | 1 | 0 | 120 |
+| **All rows** | **223** | **41** | **19** | **8** | **7** | **298** |
 
 | entry | journal file | status | test | cost of the fix |
 |---|---|---|---|---|
@@ -171,7 +171,7 @@ Each cell comes from the linked file, and a script has checked that every named 
 | K48 | [early-export-loses-plans](bug-early-export-loses-plans.md) | fixed | `EarlyExportTest` | listings must be exported again |
 | K49 | [unreproduced-reports](bug-unreproduced-reports.md) | not reproduced | none | no fix |
 | K50 | [unreproduced-reports](bug-unreproduced-reports.md) | not reproduced | none | no fix |
-| K51 | [unreproduced-reports](bug-unreproduced-reports.md) | not reproduced | none | no fix |
+| K51 | [unreproduced-reports](bug-unreproduced-reports.md) | not reproduced; its exception had been fixed | `PeerTransportTest.ignoresConnectionThatClosesWhileItMovesBetweenThreads` | no fix |
 | K52 | [unreproduced-reports](bug-unreproduced-reports.md) | partly fixed; four of the eight seeds are traced to fixed causes | `PositionLeadScheduleTest` | none stated |
 | K53 | [unreproduced-reports](bug-unreproduced-reports.md) | not reproduced | none | no fix |
 | K54 | [move-leaves-outcomes-unknown](bug-move-leaves-outcomes-unknown.md) | open | none | no fix |
@@ -264,13 +264,13 @@ Each cell comes from the linked file, and a script has checked that every named 
 | v7 clients 1 | [java-client-stalls-healthy-shards](bug-java-client-stalls-healthy-shards.md) | fixed | `ClientOutcomeTest.refusedCrossingPlansLeaveTheirHomeShardItsQueueAndNode` | more submissions in flight |
 | v7 clients 2 | [client-expands-parents-beyond-limit](bug-client-expands-parents-beyond-limit.md) | fixed | `LargePlanClusterTest.sendsAndReturnsPlansOfManySmallSetsWithinRequestLimit` | a large set is compacted twice |
 | v7 clients 3 | [retry-budget-delays-failover](bug-retry-budget-delays-failover.md) | open | none | no fix |
-| v7 clients 4 | [python-client-waits-for-silent-nodes](bug-python-client-waits-for-silent-nodes.md) | fixed | `test_five_silent_nodes_leave_time_for_the_sixth` | a silent node takes 5.8 s instead of 5 |
+| v7 clients 4 | [python-client-waits-for-silent-nodes](bug-python-client-waits-for-silent-nodes.md) | fixed | `test_five_silent_nodes_leave_time_for_the_sixth` | a silent node takes 5.8 s instead of 5; it caused v8 users 7 |
 | v7 core 1 | [shard-outage-stops-healthy-shards](bug-shard-outage-stops-healthy-shards.md) | open | none | no fix |
 | v7 core 2 | [damaged-store-blocks-restored-cluster](bug-damaged-store-blocks-restored-cluster.md) | fixed | `test_restored_cluster_starts_although_one_store_is_damaged` | a damaged store no longer proves an earlier run |
 | v7 core 3 | [short-descriptors-fill-disk](bug-short-descriptors-fill-disk.md) | fixed | `SetAsideBlocksTest.freesOnlyCopiedBlocksBeyondEndOfDescriptors` | about 25 reads for each checkpoint of such a copy |
 | v7 record 1 | [idle-node-answers-504-for-failed-shard](bug-idle-node-answers-504-for-failed-shard.md) | fixed | `ShardFailoverTest.refusesPlanForFailedShardThatNodeHasNotUsedRecently` | one round trip after 10 idle seconds |
 | v7 record 2 | [grpc-message-ends-with-space](bug-grpc-message-ends-with-space.md) | fixed | `GrpcErrorsTest` | none |
-| v8 core 1 | [attestation-exempts-new-machine](bug-attestation-exempts-new-machine.md) | open | `MachineTest.recoversOnNewMachineBesideVotersThatWereOnceAttested` | no fix |
+| v8 core 1 | [attestation-exempts-new-machine](bug-attestation-exempts-new-machine.md) | open; a patch exists, and is not applied | `MachineTest.recoversOnNewMachineBesideVotersThatWereOnceAttested` | none stated |
 | v8 core 2 | [earlier-process-counts-as-intact-disk](bug-earlier-process-counts-as-intact-disk.md) | open | `MachineTest.losesEntryIfEarlierProcessMeetsStoppedMemberAndEmptyDisk` | no fix |
 | v8 core 3 | [returning-node-misses-suspension](bug-returning-node-misses-suspension.md) | fixed | `test_paused_node_admits_no_plan_of_an_operator_that_was_provisionally_suspended_meanwhile` | one connection to each other shard's node |
 | v8 users 1 | [revocation-misses-part-of-zone](bug-revocation-misses-part-of-zone.md) | fixed | `ZoneActivationClusterTest.revocationReachesAnActivationWithAnotherReference` | zones with one outline and name all lose the permit |
@@ -279,6 +279,8 @@ Each cell comes from the linked file, and a script has checked that every named 
 | v8 users 4 | [resumed-sync-drops-permits](bug-resumed-sync-drops-permits.md) | fixed | `ZoneActivationClusterTest.resumedSyncGivesTheNewActivationItsPermits` | none stated |
 | v8 users 5 | [client-batch-exceeds-cell-limit](bug-client-batch-exceeds-cell-limit.md) | fixed | `SubmissionLimitsTest.dividesBatchAtLimitOfCells` | none stated |
 | v8 users 6 | [java-client-stalls-healthy-shards](bug-java-client-stalls-healthy-shards.md) | fixed | `SubmissionLimitsTest.sendsAmendmentWhileEarlierOneWaitsForOtherShard` | more unfinished replacements |
+| v8 users 7 | [python-timeout-stays-on-slow-path](bug-python-timeout-stays-on-slow-path.md) | open | none | no fix |
+| v8 users 8 | [revocation-misses-part-of-zone](bug-revocation-misses-part-of-zone.md) | fixed | `ZoneActivationClusterTest.revocationByAnEndedActivationReachesTheEnlargedZone` | none stated |
 | a lead of v5 salvage | [backup-script-deletes-other-directories](bug-backup-script-deletes-other-directories.md) | fixed | `test_backup_script_starts_a_new_chain_and_still_keeps_four_weeks` | none stated |
 | three leads of v4 clients | [client-omits-or-refuses-known-facts](bug-client-omits-or-refuses-known-facts.md) | fixed | `ClientOutcomeTest` | one more request in two rare cases |
 | a lead of the review of the fixes | [closure-lookup-omits-version-after-catch-up](bug-closure-lookup-omits-version-after-catch-up.md) | fixed | `HealthyShardTest.lookupOfClosureAfterCatchUpHasVersionThatOtherReplicasHaveDecided` | none stated |
